@@ -11,7 +11,7 @@
 **Test.** `TestPortThatReturnsGetsItsConnectionsBack`.
 
 **Cost.** On `netdev` such a return turns the [sequence check](tcp-sequence-check.md) off like a move. After 48 s the list is gone, and the direction is lost.
-The list is only in memory, so a restart of the agent during the absence loses it too.
+The list [survives a restart](restart-while-a-port-is-unbound.md) of the agent.
 
 **Two defects of the first version,** found by a second tester, a model:
 

@@ -23,6 +23,7 @@ A model checked each against the code.
 | Ports that moved together lost their connections | Fixed | [ports-that-move-together.md](ports-that-move-together.md) |
 | A port moved during its former agent's restart | Fixed | [move-during-agent-restart.md](move-during-agent-restart.md) |
 | A port that returned to its hypervisor lost its connections | Fixed | [returning-port.md](returning-port.md) |
+| An agent that restarted while a port was unbound lost its connections | Fixed | [restart-while-a-port-is-unbound.md](restart-while-a-port-is-unbound.md) |
 | One lost upcall kept an alarm | Fixed | [stuck-upcall-alarm.md](stuck-upcall-alarm.md) |
 | A raise cut off the floating IP of a migrating port | Fixed | [floating-ip-migration-at-the-raise.md](floating-ip-migration-at-the-raise.md) |
 | A reused interface name without an agent, fragments that survive a flush, and connections in a restart of `netdev` | Open | [switch-state-without-a-remedy.md](switch-state-without-a-remedy.md) |

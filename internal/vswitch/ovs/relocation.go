@@ -2,7 +2,12 @@ package ovs
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -47,6 +52,9 @@ func (s *Switch) relocateConnections(ctx context.Context) {
 	if initial := s.initialPorts.Swap(nil); initial != nil {
 		relocation.InheritPorts(initial)
 	}
+	if err := s.loadDepartures(relocation); err != nil {
+		s.logger.Warn("discarding the saved connections of ports that have left", "error", err)
+	}
 	var nextRead, nextPass, lastWarning time.Time
 	for ; s.isOwned.Load(); err = nil {
 		for range len(s.relocationPackets) {
@@ -57,7 +65,7 @@ func (s *Switch) relocateConnections(ctx context.Context) {
 				relocation.ReadPorts()
 				nextRead = start.Add(responder.TickInterval)
 			}
-			err = errors.Join(err, relocation.RunPass(start))
+			err = errors.Join(err, relocation.RunPass(start), s.saveDepartures(relocation))
 			// A pass that reads a large view or lists a large table takes at most a fifth of a core.
 			nextPass = start.Add(5 * time.Since(start))
 		}
@@ -74,6 +82,40 @@ func (s *Switch) relocateConnections(ctx context.Context) {
 		case <-ticks:
 		}
 	}
+}
+
+func (s *Switch) getDeparturesPath() string {
+	return filepath.Join(s.config.RuntimeDirectory, "departures-"+s.config.Bridge+".json")
+}
+
+func (s *Switch) loadDepartures(relocation *responder.Relocation) error {
+	var saved []responder.SavedDeparture
+	content, err := os.ReadFile(s.getDeparturesPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		err = json.Unmarshal(content, &saved)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", s.getDeparturesPath(), err)
+	}
+	relocation.ImportDepartures(saved, time.Now())
+	return nil
+}
+
+// saveDepartures leaves no file after a failure: an older one has connections that are installed, and a partial one takes the retained input's space.
+func (s *Switch) saveDepartures(relocation *responder.Relocation) (err error) {
+	saved, isChanged := relocation.ExportDepartures()
+	if !isChanged {
+		return nil
+	}
+	path := s.getDeparturesPath()
+	if len(saved) > 0 {
+		if err = writeRuntimeFile(path, saved); err == nil {
+			return nil
+		}
+	}
+	return errors.Join(err, os.RemoveAll(path), os.RemoveAll(path+".tmp"))
 }
 
 // forwardRelocationMessage does not block. The sender repeats a message that is dropped.

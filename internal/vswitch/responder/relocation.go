@@ -59,6 +59,7 @@ type residentPort struct {
 type departure struct {
 	residentPort
 	isListed bool
+	listTime time.Time
 	// batches has the unacknowledged connections by their message's index.
 	batches map[uint32][]vswitch.TrackedConnection
 	// location is 0 while the port's new tunnel IP is unknown.
@@ -83,6 +84,8 @@ type Relocation struct {
 	// filledZones has those that have got TCP connections since the last pass.
 	filledZones map[uint16]bool
 	filter      connectionFilter
+	// exportedListTimes has the departures of the last export or import.
+	exportedListTimes map[portIdentity]time.Time
 }
 
 // NewRelocation returns a Relocation for the switch whose flows derive from the view of readView.
@@ -123,7 +126,7 @@ func (r *Relocation) ReadPorts() {
 		if earlier := r.departures[identity]; earlier == nil {
 			r.departures[identity] = &departure{residentPort: port}
 		} else if earlier.isListed {
-			r.departures[identity] = &departure{residentPort: port, batches: earlier.batches}
+			r.departures[identity] = &departure{residentPort: port, listTime: earlier.listTime, batches: earlier.batches}
 		}
 	}
 	maps.DeleteFunc(r.departures, func(identity portIdentity, _ *departure) bool { return migrating[identity] })
@@ -197,7 +200,7 @@ func (r *Relocation) retainZones() {
 
 // RunPass lists the connections of ports that have left, sends those that are due, and completes the received ones.
 func (r *Relocation) RunPass(now time.Time) (err error) {
-	err = errors.Join(r.acceptSequences(), r.reportArrivals(now), r.listDepartures())
+	err = errors.Join(r.acceptSequences(), r.reportArrivals(now), r.listDepartures(now))
 	sentCount, returnedCount := 0, 0
 	for identity, departed := range r.departures {
 		switch returned, hasReturned := r.residents[identity]; {
@@ -238,7 +241,7 @@ func (r *Relocation) findLocation(identity portIdentity) entry.IP {
 }
 
 // listDepartures gives up the connections that it cannot list, so that no flush waits for long.
-func (r *Relocation) listDepartures() (err error) {
+func (r *Relocation) listDepartures(now time.Time) (err error) {
 	var listed []*departure
 	var zones []uint16
 	for _, departed := range r.departures {
@@ -253,7 +256,7 @@ func (r *Relocation) listDepartures() (err error) {
 	connections, err := r.zones.ListConnections(zones)
 	for _, departed := range listed {
 		merged := mergeConnections(slices.Concat(slices.Collect(maps.Values(departed.batches))...), connections[departed.slot])
-		departed.batches = map[uint32][]vswitch.TrackedConnection{}
+		departed.listTime, departed.batches = now, map[uint32][]vswitch.TrackedConnection{}
 		for batch := range slices.Chunk(merged, connectionsPerMessage) {
 			departed.batches[uint32(len(departed.batches))+1] = batch
 		}
