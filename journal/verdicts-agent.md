@@ -17,7 +17,8 @@ A model checked each against the code.
 | On `netdev`, an interface reaches the host's stack until the agent has seen it | Inherent | Until it is attached, nothing marks it as a guest's. |
 | A connection that opened during a migration stalled | Fixed | [young-connections-in-a-migration.md](young-connections-in-a-migration.md). It can still wait for one transfer. |
 | A restart of the source agent reversed a UDP connection | Fixed | [restart-during-a-migration.md](restart-during-a-migration.md) |
-| UDP that opens on a target can be reversed, on `netdev` or if the source missed the start | Open | `TestUDPThatOpensOnAMigrationTargetKeepsItsDirection` |
+| UDP that opened on a target was reversed if the source missed the start, or on `netdev` in an ordinary migration | Fixed | [restart-during-a-migration.md](restart-during-a-migration.md) |
+| It still can be on `netdev`, if the source's agent is late or the guest's interface stays up there | Open | `TestUDPThatOpensOnAMigrationTargetKeepsItsDirection` |
 | A move without `migration_target` lost the direction of connections | Fixed | [move-without-target.md](move-without-target.md) |
 | A late transfer replaced a live connection | Fixed | [late-transfer.md](late-transfer.md) |
 | Ports that moved together lost their connections | Fixed | [ports-that-move-together.md](ports-that-move-together.md) |

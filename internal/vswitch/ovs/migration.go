@@ -3,6 +3,7 @@ package ovs
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -19,6 +20,20 @@ const (
 	transferInterval = 50 * time.Millisecond
 )
 
+// stationarySlots is a result of responder.ListStationarySlots, and the switch's epoch before that call.
+type stationarySlots struct {
+	slots map[uint16]bool
+	epoch uint64
+}
+
+// getSlots returns nil for another epoch: a migration in the snapshot of a new session may have begun long ago.
+func (s *stationarySlots) getSlots(epoch uint64) map[uint16]bool {
+	if s == nil || s.epoch != epoch {
+		return nil
+	}
+	return s.slots
+}
+
 // transferContinuously runs a responder.Transfer while any local port migrates.
 func (s *Switch) transferContinuously(ctx context.Context) {
 	lastMessage := ""
@@ -28,10 +43,11 @@ func (s *Switch) transferContinuously(ctx context.Context) {
 			continue
 		}
 		tracker, run := connectionTracker{datapath{s.config.RunDirectory, bridge.getDatapathType()}, s}, s.restoreSequenceCheck
+		epoch := s.GetState().Fence.Epoch
 		if slots, hasMigrations := responder.ListStationarySlots(s.readView); hasMigrations {
 			run = s.transferConnections
 		} else {
-			s.stationarySlots.Store(&slots)
+			s.stationarySlots.Store(&stationarySlots{slots, epoch})
 		}
 		if err := run(ctx, tracker); err == nil {
 			lastMessage = ""
@@ -64,20 +80,34 @@ func (s *Switch) transferConnections(ctx context.Context, tracker connectionTrac
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
 	transfer := responder.NewTransfer(connection, tracker, s.readView)
-	if slots := s.stationarySlots.Load(); slots != nil {
-		transfer.StationarySlots = *slots
+	transfer.HasGuestLeft = s.hasGuestLeft
+	runPass := func() error {
+		epoch := s.GetState().Fence.Epoch
+		transfer.StationarySlots = s.stationarySlots.Load().getSlots(epoch)
+		defer func() { s.stationarySlots.Store(&stationarySlots{transfer.StationarySlots, epoch}) }()
+		return transfer.RunPass()
 	}
-	defer func() { s.stationarySlots.Store(new(transfer.StationarySlots)) }()
 	for err == nil && responder.HasMigrations(s.readView) {
 		start := time.Now()
-		if err = transfer.RunPass(); err == nil {
+		if err = runPass(); err == nil {
 			err = wait.Sleep(ctx, max(transferInterval, transfer.GetPause(time.Since(start))))
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return transfer.RunPass() // It repairs what the last transfer packets have left.
+	return runPass() // It repairs what the last transfer packets have left.
+}
+
+// hasGuestLeft implements responder.Transfer.HasGuestLeft. It reports false if it does not know the port.
+func (s *Switch) hasGuestLeft(slot uint16) bool {
+	database, ports := s.database.Load(), s.getRequirements().Ports
+	bridge, index := database.getBridge(), slices.IndexFunc(ports, func(port vswitch.LocalPort) bool { return port.Slot == slot })
+	if bridge == nil || index < 0 {
+		return false
+	}
+	group := groupByPort(database.listInterfaces(bridge))[ports[index].Name]
+	return len(group) == 0 || !group[0].isBindable() || group[0].isDown()
 }
 
 // ListConnections implements responder.Datapath.

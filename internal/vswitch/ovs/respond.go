@@ -28,7 +28,7 @@ const (
 func (s *Switch) SetViewReader(read vswitch.ViewReader) {
 	s.readInitialPorts(read)
 	slots, _ := responder.ListStationarySlots(read)
-	s.stationarySlots.Store(&slots)
+	s.stationarySlots.Store(&stationarySlots{slots, s.GetState().Fence.Epoch})
 	s.viewReader.Store(&read)
 }
 

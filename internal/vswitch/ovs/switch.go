@@ -83,7 +83,7 @@ type Switch struct {
 	// retainedZones is sorted. See responder.Zones.
 	retainedZones atomic.Pointer[[]uint16]
 	// stationarySlots is for the next responder.Transfer.
-	stationarySlots atomic.Pointer[map[uint16]bool]
+	stationarySlots atomic.Pointer[stationarySlots]
 	// initialPorts is from readInitialPorts, until relocateConnections takes it.
 	initialPorts  atomic.Pointer[responder.Relocation]
 	sequenceCheck sequenceCheck

@@ -2,6 +2,7 @@ package responder
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gopacket/gopacket"
@@ -34,8 +35,10 @@ type Transfer struct {
 	// StationarySlots is from the previous pass, or before the first one from ListStationarySlots.
 	// Only a migration that has begun since then cannot have caused entries yet.
 	StationarySlots map[uint16]bool
-	// arrivingZones has those of the previous pass.
-	arrivingZones []uint16
+	// HasGuestLeft reports whether the port in slot has no live interface here.
+	HasGuestLeft func(slot uint16) bool
+	// arrivingZones and leavingZones have those of the previous pass.
+	arrivingZones, leavingZones []uint16
 	// sendDuration is the part of the last pass that followed its walks of the conntrack table.
 	sendDuration time.Duration
 }
@@ -48,7 +51,7 @@ type transferKey struct {
 
 // NewTransfer returns a Transfer for the switch whose flows derive from the view of readView.
 func NewTransfer(target Switch, datapath Datapath, readView vswitch.ViewReader) *Transfer {
-	return &Transfer{responder: New(target, readView, nil), datapath: datapath}
+	return &Transfer{responder: New(target, readView, nil), datapath: datapath, HasGuestLeft: func(uint16) bool { return false }}
 }
 
 // HasMigrations reports whether any port of the view of readView arrives or leaves.
@@ -92,7 +95,7 @@ func (t *Transfer) RunPass() error {
 	}
 	t.arrivingZones = arrivingZones
 	if len(zones) == 0 {
-		t.ages, t.StationarySlots = nil, local.listStationarySlots()
+		t.ages, t.leavingZones, t.StationarySlots = nil, nil, local.listStationarySlots()
 		return nil
 	}
 	connections, err := t.datapath.ListConnections(zones)
@@ -103,10 +106,11 @@ func (t *Transfer) RunPass() error {
 	ages := map[transferKey]int{}
 	for _, migration := range local.migrations {
 		target := t.findTarget(migration)
+		hasGuestLeft := sync.OnceValue(func() bool { return t.HasGuestLeft(migration.Slot) })
 		var due []vswitch.TrackedConnection
 		for _, connection := range connections[migration.Slot] {
 			key := transferKey{target, migration.Slot, connection}
-			if connection.IsUnanswered && !t.StationarySlots[migration.Slot] && t.ages[key] == 0 && local.mayBeFromCopy(migration, connection.Connection) {
+			if connection.Protocol == flow.ProtocolUDP && t.ages[key] == 0 && local.mayBeFromCopy(migration, connection.Connection) && t.mayPostdateMove(key, hasGuestLeft) {
 				continue
 			}
 			ages[key] = t.ages[key] + 1
@@ -122,8 +126,17 @@ func (t *Transfer) RunPass() error {
 			}
 		}
 	}
-	t.ages, t.StationarySlots, t.sendDuration = ages, local.listStationarySlots(), time.Since(sendStart)
+	t.ages, t.leavingZones, t.StationarySlots, t.sendDuration = ages, zones, local.listStationarySlots(), time.Since(sendStart)
 	return nil
+}
+
+// mayPostdateMove reports whether the inbound UDP entry of key, which has not been sent, can have been created after its guest's move.
+func (t *Transfer) mayPostdateMove(key transferKey, hasGuestLeft func() bool) bool {
+	if key.IsUnanswered {
+		return !t.StationarySlots[key.slot] || hasGuestLeft()
+	}
+	// The userspace datapath reports every entry as answered.
+	return slices.Contains(t.leavingZones, key.slot) && hasGuestLeft()
 }
 
 // sendConnections sends three packets for an answered connection: both connection trackers give an entry the long timeout only with a

@@ -76,3 +76,42 @@ func TestUnansweredInboundConnectionIsSentOnlyAtTheStartOfAMigration(t *testing.
 		require.Zero(t, countFrames(nil), "an agent without a retained view")
 	})
 }
+
+func TestInboundUDPIsNotSentIfItMayPostdateTheMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		newConnection := func(protocol uint8, source, destination entry.IP, port uint16) vswitch.TrackedConnection {
+			return vswitch.TrackedConnection{Connection: vswitch.Connection{
+				Protocol: protocol, Source: netip.AddrPortFrom(source.Addr(), port), Destination: netip.AddrPortFrom(destination.Addr(), 80),
+			}}
+		}
+		h := &transferHost{fixture: newFixture()}
+		slotsBefore, _ := ListStationarySlots(h.readRecords)
+		h.addRecord(entry.PartitionServices, entry.PortMigration{Slot: 1, Network: 1, MAC: localMAC}.Encode())
+		h.addRecord(entry.PartitionNetwork, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: localMAC, TunnelIP: newHost}, IsTarget: true}.Encode())
+		for _, hasGuestLeft := range []bool{false, true} {
+			transfer := NewTransfer(h, h, h.readRecords)
+			transfer.StationarySlots, transfer.HasGuestLeft = slotsBefore, func(uint16) bool { return hasGuestLeft }
+			wasSent := func(connection vswitch.TrackedConnection) bool {
+				return slices.ContainsFunc(h.frames, func(frame []byte) bool {
+					return slices.Equal(frame, encodeTransfer(localMAC, connection.Connection, false))
+				})
+			}
+			answered, unanswered := newConnection(flow.ProtocolUDP, virtualIP, localIP, 1), newConnection(flow.ProtocolUDP, virtualIP, localIP, 2)
+			unanswered.IsUnanswered = true
+			h.frames, h.connections = nil, []vswitch.TrackedConnection{answered, unanswered}
+			require.NoError(t, transfer.RunPass())
+			require.True(t, wasSent(answered))
+			require.Equal(t, !hasGuestLeft, wasSent(unanswered))
+
+			inbound, outbound, stream := newConnection(flow.ProtocolUDP, virtualIP, localIP, 3), newConnection(flow.ProtocolUDP, localIP, virtualIP, 4), newConnection(flow.ProtocolTCP, virtualIP, localIP, 5)
+			h.frames, h.connections = nil, append(h.connections, inbound, outbound, stream)
+			for range 3 {
+				require.NoError(t, transfer.RunPass())
+			}
+			require.True(t, wasSent(answered), "its repetition")
+			require.True(t, wasSent(outbound))
+			require.True(t, wasSent(stream))
+			require.Equal(t, !hasGuestLeft, wasSent(inbound))
+		}
+	})
+}
