@@ -29,3 +29,4 @@ A model checked each against the code and the docs.
 | `--safe-to-stop` does not check a link between two controllers of `abd0186` | inherent | That release reports no links, and refusing would block every upgrade from it. `7c16761` reports them, so an upgrade from the previous release is checked in full. |
 | Corruption at run time restarts a controller only once | fixed | [Repeated corruption](repeated-corruption.md) |
 | Pebble panics if `Open` fails late | fixed | [I/O error while opening](io-error-while-opening-the-log.md) |
+| Damage in the last deleted entry of a table sets the log aside | fixed | [Damaged last deleted entry](damaged-last-deleted-entry.md) |

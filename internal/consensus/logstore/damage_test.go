@@ -2,10 +2,12 @@ package logstore
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -160,4 +162,66 @@ func TestPowerCutInTheFirstOpenLeavesNoDamagedMarker(t *testing.T) {
 			require.EqualValues(t, markerSize, info.Size(), "the marker has its name before its content")
 		}
 	}
+}
+
+func buildMembership(index uint64) *schema.Membership {
+	return &schema.Membership{Index: index, Members: []*schema.Member{{Name: "voter", PeerAddress: "127.0.0.1:1", Id: 1, Voter: true}}}
+}
+
+// flipBitInTables damages text in each table that has it.
+func flipBitInTables(t *testing.T, directory, text string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+	require.NoError(t, err)
+	damagedCount := 0
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if offset := bytes.Index(data, []byte(text)); offset >= 0 {
+			data[offset] ^= 1
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+			damagedCount++
+		}
+	}
+	require.NotZero(t, damagedCount, "no table has %q", text)
+}
+
+// A large entry has a block of its own. A small one shares it with the membership and the state.
+func TestDamageInTheLastDeletedEntryOfATableIsRepaired(t *testing.T) {
+	for _, paddingSize := range []int{0, 23_000} {
+		directory := filepath.Join(t.TempDir(), "log")
+		store, _, err := openStore(t, vfs.Default, directory)
+		require.NoError(t, err)
+		first := buildWrite(0, 1, 2, 1)
+		first.Membership = buildMembership(1)
+		first.Entries[1].Data = append(first.Entries[1].Data, make([]byte, paddingSize)...)
+		require.NoError(t, errors.Join(store.Write(first), store.Close()))
+		store, _, err = openStore(t, vfs.Default, directory)
+		require.NoError(t, err)
+		require.NoError(t, store.Write(buildWrite(0, 3, lastLiveIndex-1, 1)))
+		require.NoError(t, errors.Join(store.Write(buildWrite(firstLiveIndex-1, lastLiveIndex, lastLiveIndex, 1)), store.Close()))
+		flipBitInTables(t, directory, "entry-2-")
+
+		store, disk, err := openStore(t, vfs.Default, directory)
+		require.NoError(t, err, "the intact log counts as corrupt with %d bytes of padding", paddingSize)
+		require.True(t, first.Membership.EqualVT(disk.Membership))
+		require.NoError(t, compactAll(t, store))
+		requireLiveEntries(t, store)
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestDamagedEntryIsNotReplacedByTheOneThatItOverwrote(t *testing.T) {
+	directory := t.TempDir()
+	store, err := openPebble(directory, Options{FileSystem: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}, false)
+	require.NoError(t, err)
+	require.NoError(t, store.Write(buildWrite(0, 1, 3, 1)))
+	require.NoError(t, compactAll(t, store))
+	overwrite := buildWrite(0, 2, 3, 2)
+	overwrite.Entries[0].Data = append(overwrite.Entries[0].Data, strings.Repeat("later", 5000)...)
+	require.NoError(t, store.Write(overwrite))
+	require.NoError(t, errors.Join(store.db.Flush(), store.Close()))
+	flipBitInTables(t, directory, "laterlater")
+	_, _, err = openStore(t, vfs.Default, directory)
+	require.ErrorIs(t, err, schema.ErrCorrupt)
+	require.ErrorContains(t, err, "log entry 2 is unreadable")
 }

@@ -28,23 +28,3 @@ func TestLogThatWasMovedAndRunDuringADowngradeIsNoCopy(t *testing.T) {
 		require.False(t, disk.IsCopy, "the log counts as a copy")
 	})
 }
-
-func TestDamageInTheLastDeletedEntryOfATableIsRepaired(t *testing.T) {
-	knownbug.ExpectFailure(t, "the intact log counts as corrupt", func(t *testing.T) {
-		const entrySize = 23_000
-		parent := t.TempDir()
-		directory := filepath.Join(parent, "log")
-		store, _, err := openStore(t, vfs.Default, directory)
-		require.NoError(t, err)
-		require.NoError(t, store.Write(buildLargeWrite(1, entrySize), buildLargeWrite(2, entrySize)))
-		require.NoError(t, store.db.Flush())
-		require.NoError(t, store.Write(buildWrite(0, 3, 9, 1)))
-		require.NoError(t, store.Write(buildWrite(5, 10, 10, 1)))
-		require.NoError(t, store.Close())
-		require.True(t, flipTableBit(t, parent, entrySize*3/2))
-
-		store, _, err = openStore(t, vfs.Default, directory)
-		require.NoError(t, err, "the intact log counts as corrupt")
-		require.NoError(t, store.Close())
-	})
-}

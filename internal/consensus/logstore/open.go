@@ -72,6 +72,7 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 	store.marker = openedMarker
 	disk.SyncedSequence, disk.IsCopy = marker.sequence, marker.isCopy
 	store.compactedIndex, store.lastIndex = disk.State.CompactedIndex, disk.State.LastIndex
+	store.setMembership(disk.Membership)
 	return store, disk, nil
 }
 
@@ -120,11 +121,17 @@ func inspect(directory string, options Options) (replica.Disk, error) {
 	checked := make(chan error, 1)
 	go func() { checked <- catchCorruption(func() error { return store.db.CheckLevels(nil) }) }()
 	var disk replica.Disk
-	err = catchCorruption(func() (err error) {
-		disk, err = store.load()
-		return err
-	})
+	loadDisk := func(readEntries entryReader) error {
+		return catchCorruption(func() (err error) {
+			disk, err = store.load(readEntries)
+			return err
+		})
+	}
+	err = loadDisk(store.ReadEntries)
 	damage := <-checked
+	if damage != nil && errors.Is(err, schema.ErrCorrupt) {
+		err = loadDisk(store.readEntriesByKey)
+	}
 	if err == nil && disk.State.Sequence == 0 {
 		err = CheckAbsence(options.FileSystem, directory, "the member's state", ".sst")
 	}

@@ -41,7 +41,7 @@ func copyContent(source *Store, disk replica.Disk, directory string, options Opt
 		return err
 	}
 	for index := disk.State.CompactedIndex + 1; index <= disk.State.LastIndex; {
-		entries, err := source.ReadEntries(index, disk.State.LastIndex+1, loadBytes)
+		entries, err := source.readEntriesByKey(index, disk.State.LastIndex+1, loadBytes)
 		if err != nil {
 			return err
 		}

@@ -37,9 +37,14 @@ type Store struct {
 	marker *syncMarker
 	// The stored entries are those in (compactedIndex, lastIndex].
 	compactedIndex, lastIndex uint64
+	// membership is the value of membershipKey, or nil.
+	membership []byte
 }
 
-func (s *Store) load() (replica.Disk, error) {
+// entryReader is ReadEntries or readEntriesByKey.
+type entryReader func(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
+
+func (s *Store) load(readEntries entryReader) (replica.Disk, error) {
 	disk := replica.NewEmptyDisk()
 	state, err := s.readValue(stateKey)
 	if err != nil || state == nil {
@@ -60,7 +65,7 @@ func (s *Store) load() (replica.Disk, error) {
 	}
 	disk.Log = replica.NewLog(disk.State)
 	for index := disk.State.CompactedIndex + 1; index <= disk.State.LastIndex; {
-		entries, err := s.ReadEntries(index, disk.State.LastIndex+1, loadBytes)
+		entries, err := readEntries(index, disk.State.LastIndex+1, loadBytes)
 		if err != nil {
 			return disk, classifyError(err)
 		}
@@ -121,15 +126,45 @@ func (s *Store) ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 		if size > maxBytes && len(entries) > 0 {
 			break
 		}
-		entries = append(entries, &raftpb.Entry{
-			Index: new(index),
-			Term:  new(binary.LittleEndian.Uint64(value)),
-			Type:  raftpb.EntryType(value[8]).Enum(),
-			Data:  append([]byte(nil), value[entryValueHeaderSize:]...),
-		})
+		entries = append(entries, decodeEntryValue(index, value))
 		iterator.Next()
 	}
 	return entries, nil
+}
+
+// readEntriesByKey returns the entries from low up to the one that reaches maxBytes, or up to high. It is slower than ReadEntries,
+// but reads no table that is older than an entry. An iterator seeks in all of those, and so reads their last entries, deleted or not.
+func (s *Store) readEntriesByKey(low, high, maxBytes uint64) (entries []*raftpb.Entry, err error) {
+	for index, size := low, uint64(0); index < high && size < maxBytes; index++ {
+		value, closer, err := s.db.Get(encodeEntryKey(index))
+		if err != nil {
+			return nil, fmt.Errorf("log entry %d is unreadable: %w", index, err)
+		}
+		if len(value) < entryValueHeaderSize {
+			return nil, errors.Join(fmt.Errorf("log entry %d has only %d bytes", index, len(value)), closer.Close())
+		}
+		entries, size = append(entries, decodeEntryValue(index, value)), size+uint64(len(value))
+		if err := closer.Close(); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+func decodeEntryValue(index uint64, value []byte) *raftpb.Entry {
+	return &raftpb.Entry{
+		Index: new(index),
+		Term:  new(binary.LittleEndian.Uint64(value)),
+		Type:  raftpb.EntryType(value[8]).Enum(),
+		Data:  append([]byte(nil), value[entryValueHeaderSize:]...),
+	}
+}
+
+// setMembership accepts nil, and then keeps the former value.
+func (s *Store) setMembership(membership *schema.Membership) {
+	if membership != nil {
+		s.membership = append([]byte{formatVersion}, schema.MustMarshal(membership)...)
+	}
 }
 
 // Write stores writes atomically, with one sync of the log and one of the marker. After an error the store can only be closed.
@@ -159,6 +194,7 @@ func (s *Store) Write(writes ...*replica.Write) error {
 
 func (s *Store) addWrite(batch *pebble.Batch, write *replica.Write) error {
 	var err error
+	deletesEntries := write.State.CompactedIndex > s.compactedIndex || write.State.LastIndex < s.lastIndex
 	if compactedIndex := write.State.CompactedIndex; compactedIndex > s.compactedIndex {
 		err = batch.DeleteRange(encodeEntryKey(s.compactedIndex+1), encodeEntryKey(compactedIndex+1), nil)
 	}
@@ -174,8 +210,10 @@ func (s *Store) addWrite(batch *pebble.Batch, write *replica.Write) error {
 		copy(operation.Value[entryValueHeaderSize:], entry.Data)
 		err = errors.Join(err, operation.Finish())
 	}
-	if write.Membership != nil {
-		err = errors.Join(err, batch.Set(membershipKey, append([]byte{formatVersion}, schema.MustMarshal(write.Membership)...), nil))
+	s.setMembership(write.Membership)
+	// A deletion repeats the membership, so that no read of it depends on a block of the deleted entries.
+	if write.Membership != nil || (deletesEntries && s.membership != nil) {
+		err = errors.Join(err, batch.Set(membershipKey, s.membership, nil))
 	}
 	return err
 }
