@@ -10,6 +10,10 @@
 
 **Cost.** A rebooted single voter whose marker alone is damaged needs `force-quorum`, which keeps its whole log. Nothing can show that the log is whole.
 
-**Limits.** A marker that was deleted or emptied still passes for an earlier release's directory. The testbed's power cut empties it, because it keeps each file up to its offset at the last sync, and the marker is written in place. Those runs therefore do not exercise the marker. `TestEmptiedMarkerDoesNotHideADamagedLogTail` is expected to fail. For an empty marker, the fix is to correct the testbed and drop the exception in `readMarker`.
+**An empty or deleted marker.** The first fix took both for an earlier release's directory, and a second tester, a model, lost 10 of 20 writes with an empty one. The exception existed because the testbed's power cut emptied the marker: it kept each file up to its offset at the last sync, and the marker is written in place. The testbed now restores the marker's last synced content, so its power cuts exercise the marker too, and an empty marker is damaged.
 
-**Tests.** `TestDamagedMarkerDoesNotHideADamagedLogTail`, `TestPowerCutInTheFirstOpenLeavesNoDamagedMarker`.
+For a deleted one, the empty file `requires-marker` is created once the marker's name is durable. A key in Pebble was rejected by reading, because the damage that the marker must expose can drop that key too. The planted defect `unsynced-log` now ignores the marker's syncs as well, or the controller would notice the loss before the checker does.
+
+**Limits.** A log that has lost both files equals an earlier release's, which must open.
+
+**Tests.** `TestDamagedMarkerDoesNotHideADamagedLogTail`, `TestPowerCutInTheFirstOpenLeavesNoDamagedMarker`, `TestPowerOffDropsUnsyncedWrites`.

@@ -30,3 +30,4 @@ A model checked each against the code and the docs.
 | Corruption at run time restarts a controller only once | fixed | [Repeated corruption](repeated-corruption.md) |
 | Pebble panics if `Open` fails late | fixed | [I/O error while opening](io-error-while-opening-the-log.md) |
 | Damage in the last deleted entry of a table sets the log aside | fixed | [Damaged last deleted entry](damaged-last-deleted-entry.md) |
+| An empty or deleted sync marker hides damage in the log | fixed | [Damaged marker](damaged-marker.md) |

@@ -50,14 +50,21 @@ func TestDamagedLogTailIsDetected(t *testing.T) {
 
 func TestDamagedMarkerDoesNotHideADamagedLogTail(t *testing.T) {
 	t.Parallel()
-	for name, marker := range map[string][]byte{"overwritten": []byte("twenty damaged bytes"), "zeroed": make([]byte, 20), "truncated": {1}} {
+	for name, marker := range map[string][]byte{
+		"overwritten": []byte("twenty damaged bytes"), "zeroed": make([]byte, 20), "truncated": {1}, "emptied": {}, "deleted": nil,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startTestCluster(t, 1, nil)
 			member := c.members[0]
 			damageMarker := func() {
 				member.stop()
-				require.NoError(t, os.WriteFile(filepath.Join(member.config.DataDirectory, logDirectoryName, logstore.MarkerFileName), marker, 0o600))
+				path := filepath.Join(member.config.DataDirectory, logDirectoryName, logstore.MarkerFileName)
+				if marker == nil {
+					require.NoError(t, os.Remove(path))
+				} else {
+					require.NoError(t, os.WriteFile(path, marker, 0o600))
+				}
 			}
 			// The runtime record shows that the log is whole, and the marker is repaired.
 			c.propose(member, 5)

@@ -161,6 +161,9 @@ func TestPowerCutInTheFirstOpenLeavesNoDamagedMarker(t *testing.T) {
 		if info, err := crashed.Stat(filepath.Join("/log", MarkerFileName)); err == nil {
 			require.EqualValues(t, markerSize, info.Size(), "the marker has its name before its content")
 		}
+		marker, err := readMarker(crashed, "/log")
+		require.NoError(t, err)
+		require.Zero(t, marker.sequence, "the marker counts as damaged")
 	}
 }
 

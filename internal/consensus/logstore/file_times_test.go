@@ -26,6 +26,13 @@ func waitForFileClock(t *testing.T) {
 	}, time.Minute, 5*time.Millisecond)
 }
 
+// removeMarker leaves the files of an earlier release.
+func removeMarker(t *testing.T, directory string) {
+	for _, name := range []string{MarkerFileName, MarkerFlagFileName} {
+		require.NoError(t, os.Remove(filepath.Join(directory, name)))
+	}
+}
+
 // writeWithoutMarker appends a command as an earlier release does.
 func writeWithoutMarker(t *testing.T, directory string, index uint64) {
 	store, _, err := openStore(t, vfs.Default, directory)
@@ -34,7 +41,7 @@ func writeWithoutMarker(t *testing.T, directory string, index uint64) {
 	write.Entries[0].Data = schema.NewCommandEntry(schema.EntryHeader{UnixNano: time.Now().UnixNano()}, []byte("command")).Data
 	require.NoError(t, store.Write(write))
 	require.NoError(t, store.Close())
-	require.NoError(t, os.Remove(filepath.Join(directory, MarkerFileName)))
+	removeMarker(t, directory)
 	waitForFileClock(t)
 }
 
@@ -43,7 +50,7 @@ func startWithoutMarker(t *testing.T, directory string) {
 	store, _, err := openStore(t, vfs.Default, directory)
 	require.NoError(t, err)
 	require.NoError(t, store.Close())
-	require.NoError(t, os.Remove(filepath.Join(directory, MarkerFileName)))
+	removeMarker(t, directory)
 }
 
 // copyAndWait returns a copy without modification times, once a write to it would count as a rewrite.

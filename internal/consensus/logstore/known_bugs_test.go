@@ -19,6 +19,7 @@ func TestLogThatWasMovedAndRunDuringADowngradeIsNoCopy(t *testing.T) {
 		// An earlier release runs the log, and leaves the marker as it is.
 		markerPath, hiddenPath := filepath.Join(moved, MarkerFileName), filepath.Join(moved, "hidden")
 		require.NoError(t, os.Rename(markerPath, hiddenPath))
+		require.NoError(t, os.Remove(filepath.Join(moved, MarkerFlagFileName)))
 		writeWithoutMarker(t, moved, lastLiveIndex+1)
 		require.NoError(t, os.Rename(hiddenPath, markerPath))
 

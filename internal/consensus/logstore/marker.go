@@ -18,11 +18,14 @@ const (
 	// MarkerFileName is the name of the sync marker in the directory of the log. It sorts before Pebble's
 	// files, so that in a copy of a running store that was made in order, the log is the newer part.
 	MarkerFileName = "00-sync-marker"
+	// MarkerFlagFileName is the name of an empty file that is created after the marker.
+	// It tells a log that has lost its marker from one of an earlier release.
+	MarkerFlagFileName = "requires-marker"
 	// A marker is a sequence, a file identity and a checksum, all within one sector.
 	markerSize = 2*8 + 4
 )
 
-// markerContent is the zero value if the marker is absent or empty.
+// markerContent is the zero value if the log has never had a marker.
 type markerContent struct {
 	// sequence is that of a DiskState that has been synced, or replica.UnknownSequence.
 	sequence uint64
@@ -31,6 +34,8 @@ type markerContent struct {
 	// isCopy is set if the file had another identity when it was read, or by fileTimes if there is no marker.
 	isCopy bool
 }
+
+var damagedMarker = markerContent{sequence: replica.UnknownSequence, isCopy: true}
 
 // syncMarker records how far the log has been synced. Pebble cannot tell damage in the last
 // block of its WAL from a write that a power cut has torn, and drops the rest of the block.
@@ -78,17 +83,22 @@ func ignoreAbsence(err error) error {
 func readMarker(fileSystem vfs.FS, directory string) (content markerContent, err error) {
 	path := fileSystem.PathJoin(directory, MarkerFileName)
 	file, err := fileSystem.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err = fileSystem.Stat(fileSystem.PathJoin(directory, MarkerFlagFileName)); err == nil {
+			return damagedMarker, nil
+		}
+	}
 	if err != nil {
 		return content, ignoreAbsence(err)
 	}
 	defer file.Close()
 	data, err := io.ReadAll(io.LimitReader(file, markerSize))
-	if err != nil || len(data) == 0 {
+	if err != nil {
 		return content, err
 	}
 	// No power cut leaves such a file: it gets its name after its content, and is rewritten within one sector.
 	if !hasChecksum(data, markerSize, recordTable) {
-		return markerContent{sequence: replica.UnknownSequence, isCopy: true}, nil
+		return damagedMarker, nil
 	}
 	identity, err := readFileIdentity(fileSystem, path)
 	content.sequence, content.identity = binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:])
@@ -120,10 +130,26 @@ func openMarker(directory string, options Options, content markerContent) (*sync
 	if err == nil {
 		err = durable.SyncDirectory(options.FileSystem, directory)
 	}
+	if err == nil {
+		err = createMarkerFlag(options.FileSystem, directory)
+	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return m, nil
+}
+
+// createMarkerFlag requires that the name of the marker is durable.
+func createMarkerFlag(fileSystem vfs.FS, directory string) error {
+	path := fileSystem.PathJoin(directory, MarkerFlagFileName)
+	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), durable.SyncDirectory(fileSystem, directory))
 }
 
 func (m *syncMarker) write() error {

@@ -5,27 +5,38 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 )
 
 // DiskOptions changes how the controllers' disks behave.
 type DiskOptions struct {
-	// LosesUnsyncedWrites makes PowerOff truncate each data file to the length that was last synced.
+	// LosesUnsyncedWrites makes PowerOff truncate each data file to the length that was last synced,
+	// and restore the content of the sync marker.
 	LosesUnsyncedWrites bool
 	// IgnoresSync, if set, selects the files whose syncs have no effect on that length.
 	IgnoresSync func(path string) bool
 }
 
-// simulatedDisk models the content of files that are written sequentially, as
-// all of a controller's are. Changes to directories count as durable at once.
+// simulatedDisk models the content of files that are written sequentially, as all of a controller's
+// are except the sync marker, which is rewritten in place. Changes to directories count as durable at once.
 type simulatedDisk struct {
 	DiskOptions
 	mutex sync.Mutex
 	// durableLengths is keyed by inode, which a rename keeps.
 	durableLengths map[uint64]int64
+	// durableMarkers has the content of each sync marker, by inode.
+	durableMarkers map[uint64][]byte
+}
+
+// isSyncMarker also holds for a marker under its temporary name.
+func isSyncMarker(path string) bool {
+	return strings.HasPrefix(filepath.Base(path), logstore.MarkerFileName)
 }
 
 func getInode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
@@ -48,10 +59,13 @@ func (d *simulatedDisk) beginObservation(directory string) error {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.durableLengths = map[uint64]int64{}
-	return visitFiles(directory, func(_ string, info fs.FileInfo) error {
+	d.durableLengths, d.durableMarkers = map[uint64]int64{}, map[uint64][]byte{}
+	return visitFiles(directory, func(path string, info fs.FileInfo) (err error) {
 		d.durableLengths[getInode(info)] = info.Size()
-		return nil
+		if isSyncMarker(path) {
+			d.durableMarkers[getInode(info)], err = os.ReadFile(path)
+		}
+		return err
 	})
 }
 
@@ -69,7 +83,11 @@ func (d *simulatedDisk) observeSync(call process.SyncCall) {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.durableLengths[getInode(info)] = offset
+	if !isSyncMarker(path) {
+		d.durableLengths[getInode(info)] = offset
+	} else if content, err := os.ReadFile(link); err == nil {
+		d.durableMarkers[getInode(info)] = content
+	}
 }
 
 // dropUnsyncedWrites needs the process to have exited.
@@ -80,6 +98,9 @@ func (d *simulatedDisk) dropUnsyncedWrites(directory string) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return visitFiles(directory, func(path string, info fs.FileInfo) error {
+		if isSyncMarker(path) {
+			return os.WriteFile(path, d.durableMarkers[getInode(info)], 0o600)
+		}
 		if length := d.durableLengths[getInode(info)]; length < info.Size() {
 			return os.Truncate(path, length)
 		}

@@ -10,6 +10,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
@@ -35,7 +36,9 @@ func (d Defect) isInController() bool {
 // ConfigureDisk plants UnsyncedLog, and ignores other defects.
 func ConfigureDisk(defect Defect, disk *cluster.DiskOptions) {
 	if defect == UnsyncedLog {
-		disk.IgnoresSync = func(path string) bool { return filepath.Ext(path) == ".log" }
+		disk.IgnoresSync = func(path string) bool {
+			return filepath.Ext(path) == ".log" || filepath.Base(path) == logstore.MarkerFileName
+		}
 	}
 }
 
