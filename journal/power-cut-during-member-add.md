@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Limits.** A second tester, a model, added a former member that still had its data directory. A voter whose own log lacks the entry drops that member's report, because it does not list the member and the reported membership is an earlier one. `TestPowerCutWhileAFormerMemberIsAddedRecoversUnaided` is expected to fail.
+**Second fix.** A second tester, a model, added a former member that still had its data directory. A voter whose own log lacks the entry dropped that member's report, because it does not list the member and the reported membership is an earlier one. Such a report now counts like that of an empty disk, if it shows no leader, no other founding, and neither a log nor a commit index beyond this log. A log that is at least as up to date has every committed entry of that member's, and the report counts for no voter, so it only ends the wait for that name. Its commit index still blocks a recovery on a shorter log.
 
-**Test.** `TestPowerCutWhileAMemberIsAddedRecoversUnaided`.
+**Tests.** `TestPowerCutWhileAMemberIsAddedRecoversUnaided`, `TestPowerCutWhileAFormerMemberIsAddedRecoversUnaided`, `TestFormerMemberThatShowsALaterWriteDoesNotCountAsAnswered`.

@@ -44,7 +44,16 @@ func (r *diskRecovery) receiveUnlisted(from *peer, control *schema.Control) {
 		r.receiveReport(from, report)
 	case reported.Index > r.newestMembership.GetIndex() && reported.FindPeer(r.Name) != nil && !r.isOtherFounding(reported):
 		from.unverifiedMembership, from.unverifiedAt = reported, r.now
+	case r.isBehindThisLog(report):
+		// It may be a former member that another log has added again. It holds no later write, like an empty disk.
+		r.receiveReport(from, &schema.Report{Nonce: r.nonce, KnownCommitIndex: report.KnownCommitIndex})
 	}
+}
+
+// isBehindThisLog reports whether report has an earlier membership of this founding, and shows no leader and nothing beyond this log.
+func (r *diskRecovery) isBehindThisLog(report *schema.Report) bool {
+	return report.Membership.Index < r.membership.GetIndex() && !r.isOtherFounding(report.Membership) && !report.HasLeader &&
+		!r.log.getEnd().IsBefore(report.GetLogEnd()) && report.KnownCommitIndex <= r.log.lastIndex
 }
 
 // isPlausibleSuccessor reports whether a replica that finds no leader among the controllers it knows accepts

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
@@ -42,33 +41,5 @@ func TestLogWithoutACommandIsToldApartWithoutDigests(t *testing.T) {
 		state.CheckpointTerm, state.CompactedTerm = state.Term, state.Term
 		holder.disk = holder.disk.withWrite(&Write{State: state})
 		checkReusedTermIsNoticed(t, s, holder)
-	})
-}
-
-func TestPowerCutWhileAFormerMemberIsAddedRecoversUnaided(t *testing.T) {
-	knownbug.ExpectFailure(t, "waiting for node-03, which may hold later writes", func(t *testing.T) {
-		s := newSimulation(1, 3, 1)
-		voters, former := s.nodes[:3], s.nodes[3]
-		s.startAll()
-		requireResumed(t, s, former)
-		former.crash(true)
-		require.NoError(t, s.waitForOutcome(s.propose(voters[0], &schema.Change{Action: &schema.Change_Remove{Remove: former.name}})))
-		requireResumed(t, s, voters[0])
-
-		// Only the leader's log gets the entry.
-		leader := s.findLeader()
-		s.partition(leader)
-		s.propose(leader, &schema.Change{Action: &schema.Change_Add{Add: &schema.Member{Name: former.name, PeerAddress: former.getPeerAddress()}}})
-		require.True(t, s.runUntil(time.Second, func() bool { return len(leader.replica.BuildReport().PendingMemberships) > 0 }))
-		for _, n := range s.nodes {
-			n.powerOff()
-		}
-		s.partition()
-		s.startAll()
-		s.runFor(recoveryTimeout)
-		for _, n := range voters {
-			require.True(t, n.isHealthy() || n == leader, n.replica.GetStatus().Detail)
-		}
-		requireResumed(t, s, leader)
 	})
 }

@@ -170,3 +170,57 @@ func TestVoterLearnsTheEndOfAJointMembershipFromAReport(t *testing.T) {
 	c.removed.start()
 	require.NoError(t, c.checkProgress())
 }
+
+func TestPowerCutWhileAFormerMemberIsAddedRecoversUnaided(t *testing.T) {
+	s := newSimulation(1, 3, 1)
+	voters, former := s.nodes[:3], s.nodes[3]
+	s.startAll()
+	requireResumed(t, s, former)
+	former.crash(true)
+	require.NoError(t, s.waitForOutcome(s.propose(voters[0], &schema.Change{Action: &schema.Change_Remove{Remove: former.name}})))
+	requireResumed(t, s, voters[0])
+
+	// Only the leader's log gets the entry.
+	leader := s.findLeader()
+	s.partition(leader)
+	s.propose(leader, &schema.Change{Action: &schema.Change_Add{Add: &schema.Member{Name: former.name, PeerAddress: former.getPeerAddress()}}})
+	require.True(t, s.runUntil(time.Second, func() bool { return len(leader.replica.BuildReport().PendingMemberships) > 0 }))
+	for _, n := range s.nodes {
+		n.powerOff()
+	}
+	s.partition()
+	s.startAll()
+	s.runFor(recoveryTimeout)
+	for _, n := range voters {
+		require.True(t, n.isHealthy() || n == leader, n.replica.GetStatus().Detail)
+	}
+	requireResumed(t, s, leader)
+}
+
+func TestFormerMemberThatShowsALaterWriteDoesNotCountAsAnswered(t *testing.T) {
+	s := newSimulation(1, 3, 1)
+	voter, former := s.nodes[0], s.nodes[3]
+	s.startAll()
+	requireResumed(t, s, former)
+	formerReport := former.replica.BuildReport()
+	former.crash(true)
+	require.NoError(t, s.waitForOutcome(s.propose(voter, &schema.Change{Action: &schema.Change_Remove{Remove: former.name}})))
+	requireResumed(t, s, voter)
+
+	r := voter.replica
+	end := r.log.getEnd()
+	for name, change := range map[string]func(*schema.Report){
+		"unchanged":    func(*schema.Report) {},
+		"longer log":   func(report *schema.Report) { report.LastTerm, report.LastIndex = end.Term, end.Index+1 },
+		"later term":   func(report *schema.Report) { report.LastTerm = end.Term + 1 },
+		"later commit": func(report *schema.Report) { report.KnownCommitIndex = end.Index + 1 },
+		"leader":       func(report *schema.Report) { report.HasLeader = true },
+	} {
+		report, from := formerReport.CloneVT(), r.getPeer(former.name)
+		report.Nonce, report.HasLeader, from.report = r.nonce, false, nil
+		change(report)
+		r.recovery.receiveUnlisted(from, &schema.Control{Body: &schema.Control_Report{Report: report}})
+		require.Equal(t, name == "unchanged", r.recovery.hasFreshReport(from), name)
+		require.Empty(t, from.report.GetCountedIds(), name)
+	}
+}
