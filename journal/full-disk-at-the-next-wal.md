@@ -10,6 +10,8 @@
 
 **Cost.** The controller logs the error and leaves the cluster at once, but exits only after the 10 s that it allows a stalled disk.
 
-**Limits.** An I/O error in the close of the previous WAL, or in the sync of the directory, still ends the process in Pebble's way. The tester saw that once. Parking on every error would delay the exit after any failed write.
+**The other steps of a rotation.** The tester also saw, once, the same crash after an I/O error in the close of the previous WAL. The write of its trailer, its sync and the sync of the directory lead there too. Parking on every such error would delay the exit after any failed write, because the file system cannot tell a rotation's write from another. The error is instead reported at once, and returned to Pebble only while no batch is being applied. An ordinary write waits for its sync after that, and gets its error as before. A rotation waits within it, and stays parked. This costs one uncontended lock for each write.
 
-**Test.** `TestFullDiskAtTheNextWALIsReported`.
+**Limits.** In the rebuild of a damaged log, such an error is logged and then still ends the process in Pebble's way, because no timeout would end a parked start.
+
+**Tests.** `TestFullDiskAtTheNextWALIsReported`, `TestIOErrorInARotationOfTheWALIsReported`.

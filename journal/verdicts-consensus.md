@@ -32,3 +32,4 @@ A model checked each against the code and the docs.
 | Damage in the last deleted entry of a table sets the log aside | fixed | [Damaged last deleted entry](damaged-last-deleted-entry.md) |
 | An empty or deleted sync marker hides damage in the log | fixed | [Damaged marker](damaged-marker.md) |
 | A power cut while a former member is added needs `resume` | fixed | [Power cut during `member add`](power-cut-during-member-add.md) |
+| An I/O error in the close of a WAL crashes the controller without a cause | fixed | [Full disk at the next WAL](full-disk-at-the-next-wal.md) |

@@ -228,3 +228,75 @@ func TestDamagedEntryIsNotReplacedByTheOneThatItOverwrote(t *testing.T) {
 	require.ErrorIs(t, err, schema.ErrCorrupt)
 	require.ErrorContains(t, err, "log entry 2 is unreadable")
 }
+
+// Each operation of a rotation fails in turn: the write of the old WAL's trailer, its sync, its close, and the sync of the directory.
+func TestIOErrorInARotationOfTheWALIsReported(t *testing.T) {
+	for _, failedOperation := range []string{"write", "sync", "close", "directory"} {
+		t.Run(failedOperation, func(t *testing.T) {
+			t.Parallel()
+			var isFailing atomic.Bool
+			failures := make(chan error, 1)
+			store, _, err := Open("/log", Options{
+				FileSystem: failingWALFS{vfs.NewMem(), func(operation string) error {
+					if isFailing.Load() && operation == failedOperation {
+						return syscall.EIO
+					}
+					return nil
+				}},
+				Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { offerError(failures, err) },
+			})
+			require.NoError(t, err)
+			require.NoError(t, store.Write(buildLargeWrite(1, 100)))
+			isFailing.Store(true)
+			written := make(chan error, 1)
+			// The entry exceeds the first memtable, so its write begins with a rotation.
+			go func() { written <- store.Write(buildLargeWrite(2, 2<<20)) }()
+			select {
+			case err := <-failures:
+				require.ErrorIs(t, err, syscall.EIO)
+			case <-time.After(time.Minute):
+				require.FailNow(t, "no failure was reported")
+			}
+			select {
+			case err := <-written:
+				require.FailNow(t, "the write has returned", "error: %v", err)
+			case <-time.After(200 * time.Millisecond): // Pebble would have ended the process.
+			}
+		})
+	}
+}
+
+// failingWALFS injects errors into WALs and directories. Package errorfs cannot fail a Close.
+type failingWALFS struct {
+	vfs.FS
+	injectError func(operation string) error
+}
+
+func (f failingWALFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err != nil || filepath.Ext(name) != ".log" {
+		return file, err
+	}
+	return failingFile{file, f.injectError}, nil
+}
+
+func (f failingWALFS) OpenDir(name string) (vfs.File, error) {
+	file, err := f.FS.OpenDir(name)
+	return failingFile{file, func(string) error { return f.injectError("directory") }}, err
+}
+
+type failingFile struct {
+	vfs.File
+	injectError func(operation string) error
+}
+
+func (f failingFile) Write(data []byte) (int, error) {
+	if err := f.injectError("write"); err != nil {
+		return 0, err
+	}
+	return f.File.Write(data)
+}
+
+func (f failingFile) Sync() error     { return errors.Join(f.injectError("sync"), f.File.Sync()) }
+func (f failingFile) SyncData() error { return f.Sync() }
+func (f failingFile) Close() error    { return errors.Join(f.injectError("close"), f.File.Close()) }

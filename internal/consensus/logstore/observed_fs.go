@@ -13,21 +13,26 @@ type observedFS struct {
 	observe func(error) error
 	// reportFatalError does not return.
 	reportFatalError func(error)
+	// observeWALError replaces observe for WALs and directories, which a rotation of the WAL uses.
+	observeWALError func(error) error
 }
 
 // wrapCreatedFile returns no error for a WAL, on which Pebble ends the process without naming it.
 func (o observedFS) wrapCreatedFile(name string, file vfs.File, err error) (vfs.File, error) {
-	if err != nil && filepath.Ext(name) == ".log" {
+	if filepath.Ext(name) != ".log" {
+		return wrapFile(file, err, o.observe)
+	}
+	if err != nil {
 		o.reportFatalError(err)
 	}
-	return o.wrapFile(file, err)
+	return wrapFile(file, err, o.observeWALError)
 }
 
-func (o observedFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+func wrapFile(file vfs.File, err error, observe func(error) error) (vfs.File, error) {
 	if err != nil {
-		return nil, o.observe(err)
+		return nil, observe(err)
 	}
-	return observedFile{file, o.observe}, nil
+	return observedFile{file, observe}, nil
 }
 
 func (o observedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -40,7 +45,10 @@ func (o observedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 	return o.wrapCreatedFile(newName, file, err)
 }
 
-func (o observedFS) OpenDir(name string) (vfs.File, error) { return o.wrapFile(o.FS.OpenDir(name)) }
+func (o observedFS) OpenDir(name string) (vfs.File, error) {
+	file, err := o.FS.OpenDir(name)
+	return wrapFile(file, err, o.observeWALError)
+}
 
 func (o observedFS) Rename(oldName, newName string) error {
 	return o.observe(o.FS.Rename(oldName, newName))

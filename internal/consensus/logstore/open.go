@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -199,10 +200,10 @@ func openPebble(directory string, options Options, isReadOnly bool) (*Store, err
 		EventListener:               &pebble.EventListener{BackgroundError: events.reportBackgroundError, DataCorruption: events.reportCorruption},
 	}
 	if !isReadOnly {
-		pebbleOptions.FS = observedFS{pebbleOptions.FS, events.observeError, events.reportFatalError}
+		pebbleOptions.FS = observedFS{pebbleOptions.FS, events.observeError, events.reportFatalError, events.observeWALError}
 	}
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	store, opened := &Store{fatalErrors: events.fatalErrors}, make(chan error, 1)
+	store, opened := &Store{fatalErrors: events.fatalErrors, applyMutex: &events.applyMutex}, make(chan error, 1)
 	go func() {
 		var err error
 		store.db, err = pebble.Open(directory, pebbleOptions)
@@ -243,6 +244,8 @@ type pebbleEvents struct {
 	// Each channel keeps its first error. failures also receives the fatal ones.
 	failures, fatalErrors chan error
 	isOpen                atomic.Bool
+	// applyMutex is held while Pebble applies a batch, which may rotate the WAL.
+	applyMutex sync.Mutex
 }
 
 func offerError(errs chan<- error, err error) {
@@ -271,6 +274,17 @@ func (e *pebbleEvents) reportBackgroundError(err error) {
 func (e *pebbleEvents) observeError(err error) error {
 	if err != nil && !e.isOpen.Load() {
 		e.reportFatalError(err)
+	}
+	return err
+}
+
+// observeWALError reports err, and returns it only once no batch is being applied. A rotation of the WAL that
+// waits for this operation therefore never ends. With the error, Pebble would end the process without naming it.
+func (e *pebbleEvents) observeWALError(err error) error {
+	if e.observeError(err) != nil {
+		e.reportFailure(err)
+		e.applyMutex.Lock()
+		defer e.applyMutex.Unlock()
 	}
 	return err
 }

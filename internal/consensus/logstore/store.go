@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -33,6 +34,7 @@ var (
 type Store struct {
 	db          *pebble.DB
 	fatalErrors <-chan error
+	applyMutex  *sync.Mutex
 	// marker is nil unless Open has returned the store.
 	marker *syncMarker
 	// The stored entries are those in (compactedIndex, lastIndex].
@@ -168,6 +170,7 @@ func (s *Store) setMembership(membership *schema.Membership) {
 }
 
 // Write stores writes atomically, with one sync of the log and one of the marker. After an error the store can only be closed.
+// If a rotation of the WAL fails, Write does not return, and only Options.OnFailure receives the error.
 func (s *Store) Write(writes ...*replica.Write) error {
 	batch := s.db.NewBatch()
 	for _, write := range writes {
@@ -180,7 +183,7 @@ func (s *Store) Write(writes ...*replica.Write) error {
 		return err
 	}
 	// Unlike Commit, these two calls return a failed sync instead of ending the process.
-	if err := s.db.ApplyNoSyncWait(batch, pebble.Sync); err != nil {
+	if err := s.applyBatch(batch); err != nil {
 		return err
 	}
 	if err := batch.SyncWait(); err != nil {
@@ -190,6 +193,14 @@ func (s *Store) Write(writes ...*replica.Write) error {
 		return batch.Close()
 	}
 	return errors.Join(s.marker.update(writes[len(writes)-1].State), batch.Close())
+}
+
+func (s *Store) applyBatch(batch *pebble.Batch) error {
+	if s.marker != nil { // A rebuild must not block in observeWALError, because no timeout covers Open.
+		s.applyMutex.Lock()
+		defer s.applyMutex.Unlock()
+	}
+	return s.db.ApplyNoSyncWait(batch, pebble.Sync)
 }
 
 func (s *Store) addWrite(batch *pebble.Batch, write *replica.Write) error {
