@@ -39,9 +39,9 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 	admins, controllers, limits := []pki.Role{pki.RoleAdmin}, []pki.Role{pki.RoleController}, c.limits
 	status := apiserver.Policy{Roles: monitors, Pool: &limits.statusPool, Diagnostic: true}
 	localStatus := apiserver.Policy{Roles: monitors, Pool: &limits.localStatusPool, Diagnostic: true}
-	routing := apiserver.Policy{Roles: monitors, Pool: &apiserver.Pool{MaxCalls: maxRoutingWatches, MaxBytes: 8 << 20}, Diagnostic: true}
+	routing := apiserver.Policy{Roles: monitors, Pool: &apiserver.Pool{MaxCalls: maxRoutingWatches, MaxBytes: 8 << 20}, Diagnostic: true, IsWatch: true}
 	read := apiserver.Policy{Roles: readers, Pool: &limits.readPool}
-	watch := apiserver.Policy{Roles: readers, Pool: &limits.watchPool}
+	watch := apiserver.Policy{Roles: readers, Pool: &limits.watchPool, IsWatch: true}
 	verify := apiserver.Policy{Roles: readers, Pool: &limits.readPool, MaxRequestBytes: maxNameListBytes}
 	wait := apiserver.Policy{Roles: readers, Pool: &limits.waitPool, MaxRequestBytes: maxNameListBytes}
 	write := apiserver.Policy{Roles: writers, Pool: &limits.writePool, MaxRequestBytes: apiserver.MaxRequestBytes, HoldsDecodeGate: true, HasEffect: true}

@@ -1,13 +1,20 @@
 package apiserver
 
 import (
+	"context"
+	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
 // endlessConn always has bytes to read.
@@ -63,4 +70,32 @@ func TestPacedConnectionReachesAPingBeforeItsClientClosesIt(t *testing.T) {
 		calls.Wait()
 		require.Less(t, elapsed, time.Second)
 	})
+}
+
+func TestOpenWatchDoesNotCountTowardsAFlood(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleController, Name: "controller-0"})
+	require.NoError(t, err)
+	pacer, roles := newReadPacer(readSchedulerMetrics), []pki.Role{pki.RoleReader}
+	origin := &connection{transport: &pacedConn{pacer: pacer}, getCaller: func() (*Caller, error) {
+		return &Caller{Identity: pki.Identity{Role: pki.RoleReader, Name: "test"}}, nil
+	}}
+	callCounts, pool := map[string]int64{}, &Pool{MaxCalls: 1, MaxBytes: 1 << 20}
+	server := New(Config{
+		Credentials: credentials, Logger: slog.Default(), CheckAvailable: func() error { return nil },
+		Policies: map[string]Policy{
+			api.IntentServiceGetProcedure:   {Roles: roles, Pool: pool},
+			api.IntentServiceWatchProcedure: {Roles: roles, Pool: pool, IsWatch: true},
+		},
+		Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			callCounts[request.URL.Path] = pacer.callCount.Load()
+		}),
+	})
+	for procedure := range server.routes {
+		ctx := context.WithValue(t.Context(), connectionKey{}, origin)
+		server.serveCall(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, procedure, nil))
+		require.Zero(t, pacer.callCount.Load(), "%s has ended", procedure)
+	}
+	require.Equal(t, map[string]int64{api.IntentServiceGetProcedure: 1, api.IntentServiceWatchProcedure: 0}, callCounts)
 }

@@ -42,6 +42,8 @@ type Policy struct {
 	// Streaming procedures read requests until the client or Shutdown ends the
 	// stream. Their handlers pass each request to Server.Admit.
 	Streaming bool
+	// IsWatch procedures stay open while they are idle, so their calls count towards read pacing only until they are admitted.
+	IsWatch bool
 	// MethodName is that of the registered descriptor, if the procedure has another.
 	MethodName protoreflect.FullName
 }
@@ -182,10 +184,12 @@ func (s *Server) serveCall(response http.ResponseWriter, request *http.Request) 
 		s.writeError(response, request, connect.NewError(connect.CodeUnauthenticated, err))
 		return
 	}
+	pacedCount := int64(0)
 	if caller.Role != pki.RoleController { // Its calls serve many others, and have short timeouts.
-		origin.transport.addCalls(1)
-		defer origin.transport.addCalls(-1)
+		pacedCount = 1
 	}
+	origin.transport.addCalls(pacedCount)
+	defer func() { origin.transport.addCalls(-pacedCount) }()
 	procedure := request.URL.Path
 	route, known := s.routes[procedure]
 	if !known {
@@ -204,6 +208,10 @@ func (s *Server) serveCall(response http.ResponseWriter, request *http.Request) 
 	defer c.finish()
 	route.Pool.paceCall()
 	origin.transport.waitIfPaced()
+	if route.IsWatch {
+		origin.transport.addCalls(-pacedCount)
+		pacedCount = 0
+	}
 	request = request.WithContext(context.WithValue(request.Context(), callKey{}, c))
 	body, writer := newRequestBody(request.Context(), c, request), &responseWriter{ResponseWriter: response, call: c}
 	defer func() { body.messageShare.Release() }()
