@@ -24,7 +24,9 @@ import (
 
 const (
 	drainPollInterval = 50 * time.Millisecond
-	backupChunkBytes  = 256 << 10
+	// drainConfirmationCount is the number of consecutive polls after which a missing report counts as proof, and not as a stall.
+	drainConfirmationCount = 3
+	backupChunkBytes       = 256 << 10
 )
 
 func (c *controller) commitSettings(ctx context.Context, change *intent.SettingsChange) (uint64, error) {
@@ -78,7 +80,7 @@ func (s clusterService) Drain(ctx context.Context, call *connect.Request[holdfas
 // and has neither agents nor a leadership that it could give away. A controller
 // that is down has lost both, once the others have a leader.
 func (s clusterService) waitUntilDrained(ctx context.Context, name string, version uint64) error {
-	for {
+	for drainedCount := 0; ; {
 		local, settings := s.node.GetStatus(), s.machine.GetSettings()
 		if !settings.GetController(name).Drained {
 			return newError(connect.CodeAborted, "the drain of controller %q was undone", name)
@@ -100,7 +102,11 @@ func (s clusterService) waitUntilDrained(ctx context.Context, name string, versi
 		isAbsent := !target.GetCurrent() && !isConnected(local, name)
 		hasApplied := target != nil && (target.AppliedIndex >= version || !target.Current)
 		if (hasApplied || isAbsent) && target.GetSessionCount() == 0 && local.Leader != "" && (local.Leader != name || !hasSuccessor) {
-			return nil
+			if drainedCount++; target.GetCurrent() && local.Leader != name || drainedCount == drainConfirmationCount {
+				return nil
+			}
+		} else {
+			drainedCount = 0
 		}
 		if err := wait.Sleep(ctx, drainPollInterval); err != nil {
 			return err

@@ -169,7 +169,14 @@ func TestWaitCrossesACutLinkWithoutAnUpgradedRelay(t *testing.T) {
 	})
 }
 
-func TestDrainWaitsForAFollowerThatItCannotReach(t *testing.T) {
+func TestDrainWaitsForAFollowerThatItCannotReach(t *testing.T) { requireDrainAcrossACutLink(t, 0) }
+
+func TestDrainTakesNoStallForAFailure(t *testing.T) {
+	requireDrainAcrossACutLink(t, 1200*time.Millisecond)
+}
+
+// requireDrainAcrossACutLink pauses the drained controller for stallDuration at the start of each drain.
+func requireDrainAcrossACutLink(t *testing.T, stallDuration time.Duration) {
 	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 2})
 	asked, target := f.Controllers[1], f.Controllers[2]
@@ -182,17 +189,23 @@ func TestDrainWaitsForAFollowerThatItCannotReach(t *testing.T) {
 	f.startFleet(12)
 	// drainTarget returns the sessions that target has once its drain has succeeded.
 	drainTarget := func() uint32 {
-		mustCall(f, f.client.Cluster().Drain, &holdfastv1.DrainRequest{Controller: target.Name, Undo: true})
+		f.waitUntil(func() error {
+			return getCallError(f, f.client.Cluster().Drain, &holdfastv1.DrainRequest{Controller: target.Name, Undo: true})
+		})
 		f.waitForSessions(target.Name, true)
 		f.pauseFleet() // The agents then cannot leave.
 		defer f.fleet.Resume()
 		defer time.AfterFunc(3*time.Second, f.fleet.Resume).Stop()
+		if stallDuration > 0 {
+			target.Pause()
+			time.AfterFunc(stallDuration, target.Resume)
+		}
 		f.waitUntil(func() error {
 			return getCallError(f, f.dial(asked).Drain, &holdfastv1.DrainRequest{Controller: target.Name})
 		})
 		return mustCall(f, f.dial(target).GetLocalStatus, &holdfastv1.GetLocalStatusRequest{}).SessionCount
 	}
-	// A controller that stalls for 0.5 s rightly counts as down, so two of three drains suffice.
+	// A controller that stalls during three polls, about 3 s, rightly counts as down, so two of three drains suffice.
 	for successCount, earlyCount := 0, 0; successCount < 2; {
 		if drainTarget() == 0 {
 			successCount++
