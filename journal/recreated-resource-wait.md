@@ -27,6 +27,8 @@ An independent tester, a model, showed that a quiet cluster lost the reported ve
 | The host's epoch is later than the checkpoint | An epoch is granted before the switch has any of that view. |
 | The host has no port now | Its ports may have been moved or deleted while it was down, which is the usual evacuation. |
 | The transaction has created the resource | Only the deletions that are on record tell a first creation from a repeated one. |
+| A master of `7c16761` still runs during the upgrade | That release keeps nothing of a session that has ended, and replicates only the master, the epoch and a nonce. |
+| The log after the checkpoint has no deletion of that ID | The switch can be older than the checkpoint. |
 | The resource's network is new | The earlier port with that ID was in another network. |
 
 **Tests.** `TestWaitAwaitsTheHolderOfAResourceThatWasDeletedBeforeTheControllersStart`, `TestWaitAfterAForcedQuorumAwaitsTheSwitchesOfTheDiscardedLog`, `TestWaitIgnoresAHostThatHadADeletionBeforeItWentDown` and `TestDeletionsOutlastTheWithdrawals`. `TestWaitForANewResourceIgnoresAHostFromBeforeTheControllersStart` used a restore in place of a restart, and so required the wrong answer for a resource that was created after the backup. It now restarts from a checkpoint.
