@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -68,8 +67,8 @@ calls in progress and exits.`,
 			}
 			fallbackFile := logbuffer.NewLazyFile(filepath.Join(config.DataDirectory, auditFallbackName), auditFallbackBytes)
 			auditWriter.SetFallback(logbuffer.NewWriter(fallbackFile))
-			config.FlushAuditLog = func(slowSyncLimit time.Duration) {
-				fallbackFile.SetSlowSyncLimit(slowSyncLimit)
+			config.FlushAuditLog = func(awaitsSlowSyncs bool) {
+				fallbackFile.SetAwaitsSlowSyncs(awaitsSlowSyncs)
 				auditWriter.Flush()
 			}
 			if err := fastexit.Enable(); err != nil {

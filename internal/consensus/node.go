@@ -52,6 +52,7 @@ type Node struct {
 
 	pendingCount, pendingBytes atomic.Int64
 	replicaLag                 atomic.Pointer[replica.ReplicaLag]
+	hasSlowerDisk              atomic.Bool
 	clusterID                  atomic.Pointer[string]
 	membership                 atomic.Pointer[schema.Membership]
 	leader                     atomic.Pointer[schema.Member]
@@ -212,6 +213,7 @@ func (n *Node) runLoop() (err error) {
 		}
 		n.publishLeadership(n.leader.Load().GetName(), n.replica.GetTerm())
 		n.publishSuspects(n.replica.GetSuspects())
+		n.hasSlowerDisk.Store(n.replica.HasSlowerDisk())
 	}
 }
 

@@ -25,6 +25,9 @@ func (n *Node) GetSuspects() (suspects []Suspect, changed <-chan struct{}) {
 	return list.suspects, list.changed
 }
 
+// HasSlowerDisk is health.Detector.HasSlowerDisk. It is lock-free.
+func (n *Node) HasSlowerDisk() bool { return n.hasSlowerDisk.Load() }
+
 // GetHealthStatistics returns the zero value once the node has stopped.
 func (n *Node) GetHealthStatistics() replica.HealthStatistics {
 	statistics, _ := query(n, n.replica.GetHealthStatistics)

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"strconv"
@@ -10,7 +9,6 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
-	"github.com/nalora-cloud/holdfast/internal/controller/commit"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -23,20 +21,15 @@ func (c *controller) auditCall(ctx context.Context, method string, err error, de
 	if apiserver.GetOutcome(err) == apiserver.ReasonConflict {
 		return // The attempt is repeated.
 	}
-	c.lastCommitDuration.Store(0) // The last transaction may be from before the disks became slow.
 	c.queueAuditRecord(ctx, method, err, details...)
 	c.flushAuditLog()
 }
 
 // flushAuditLog waits for a disk that is about as slow as those that each commit waits for. A slower one must delay no client.
 func (c *controller) flushAuditLog() {
-	slowSyncLimit := 2 * cmp.Or(time.Duration(c.lastCommitDuration.Load()), commit.Timeout)
-	// Across sites a commit takes long although the other disks are quick.
 	suspects, _ := c.node.GetSuspects()
-	if suspect, _ := health.FindSuspect(suspects, c.config.Name); suspect.Cause == health.CauseSlowDisk {
-		slowSyncLimit = 0
-	}
-	c.config.FlushAuditLog(slowSyncLimit)
+	suspect, _ := health.FindSuspect(suspects, c.config.Name)
+	c.config.FlushAuditLog(suspect.Cause != health.CauseSlowDisk && !c.node.HasSlowerDisk())
 }
 
 // queueAuditRecord does not block, so flushAuditLog must precede the call's answer. ctx may

@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
+	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 )
 
 func TestAcknowledgedWritesAreAuditedDespiteAFailedSink(t *testing.T) {
@@ -50,10 +51,19 @@ func TestAcknowledgedWritesAreAuditedDespiteAFailedSink(t *testing.T) {
 	}
 }
 
+// startFixtureInMemory keeps the files on tmpfs, so that a sync takes only the delay that the test adds, whatever the machine's disk does.
+func startFixtureInMemory(t *testing.T, options cluster.Options) *fixture {
+	directory, removeDirectory, err := process.CreateTemporaryDirectory("/dev/shm", "holdfast-audit-")
+	require.NoError(t, err)
+	t.Cleanup(removeDirectory)
+	options.Directory = directory
+	return startFixture(t, options)
+}
+
 func TestSlowAuditDiskDelaysNoAnswer(t *testing.T) {
 	const syncDelay = 150 * time.Millisecond
 	clustertest.RunInParallel(t)
-	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, InterceptSyncs: true})
+	f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, InterceptSyncs: true})
 	slow := f.Controllers[1]
 	defer slow.DelaySyncs(syncDelay)() //nolint:errcheck // It returns nil.
 	service := f.dial(slow)
@@ -74,7 +84,7 @@ func TestSlowAuditDiskDelaysNoAnswer(t *testing.T) {
 
 func TestAcknowledgedWriteIsAuditedAfterAPowerCut(t *testing.T) {
 	clustertest.RunInParallel(t)
-	f := startFixture(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+	f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
 	controller := f.Controllers[0]
 	controller.Kill()
 	auditFile := filepath.Join(controller.DataDirectory, "audit.log") // The power cut affects only this directory.
@@ -84,10 +94,11 @@ func TestAcknowledgedWriteIsAuditedAfterAPowerCut(t *testing.T) {
 		f.startControllers(controller)
 		f.requireNoError(f.WaitUntilReady(f.ctx))
 		request, startedAt := client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24")), time.Now()
-		mustCall(f, f.dial(controller).Apply, request)
+		err := getCallError(f, f.dial(controller).Apply, request)
 		elapsed := time.Since(startedAt)
 		f.requireNoError(controller.PowerOff())
-		if elapsed < 250*time.Millisecond {
+		f.requireNoError(f.ctx.Err())
+		if err == nil && elapsed < 250*time.Millisecond {
 			checkedCount++
 			content, err := os.ReadFile(auditFile)
 			f.requireNoError(err)
@@ -119,7 +130,7 @@ func (f *fixture) requireAuditRecord(controller *cluster.Controller, requestID s
 
 func TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteSlowSyncs(t *testing.T) {
 	clustertest.RunInParallel(t)
-	f := startFixture(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+	f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
 	controller := f.Controllers[0]
 	for range 3 {
 		f.restartWithAuditLog(controller)
@@ -144,22 +155,26 @@ func TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteSlowSyncs(t *testing.T) 
 func TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteAStalledDisk(t *testing.T) {
 	knownbug.ExpectFailure(t, "the acknowledged write has no audit record", func(t *testing.T) {
 		clustertest.RunInParallel(t)
-		f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+		f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
 		stalled := f.Controllers[1]
-		f.restartWithAuditLog(stalled)
-		stalled.DelaySyncs(5 * time.Second) // Just after its start, it can need a sync before it applies the write.
-		service, request := f.dial(stalled), client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24"))
-		f.waitUntil(func() error { return getCallError(f, service.Apply, request) })
-		f.requireNoError(stalled.PowerOff())
-		f.requireAuditRecord(stalled, request.RequestId)
+		for range 3 { // The sync completes if the machine stalls before the power cut.
+			f.restartWithAuditLog(stalled)
+			undo := stalled.DelaySyncs(5 * time.Second) // Just after its start, it can need a sync before it applies the write.
+			service, request := f.dial(stalled), client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24"))
+			f.waitUntil(func() error { return getCallError(f, service.Apply, request) })
+			f.requireNoError(stalled.PowerOff())
+			f.requireNoError(undo())
+			f.requireAuditRecord(stalled, request.RequestId)
+		}
 	})
 }
 
-// The pauses keep the disk from getting a verdict. Without waits for it, most calls are quick even on a loaded machine.
-func TestSlowAuditDiskDelaysNoAnswerAtALowRate(t *testing.T) {
+// requireQuickCallsAtALowRate sends calls through a controller with a slow disk. The pauses keep the disk from getting a verdict.
+// Without waits for it, most calls are quick even on a loaded machine.
+func requireQuickCallsAtALowRate(t *testing.T, sendCall func(*fixture, stubs) error) {
 	const syncDelay = 200 * time.Millisecond
 	clustertest.RunInParallel(t)
-	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, InterceptSyncs: true})
+	f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, InterceptSyncs: true})
 	slow := f.Controllers[1]
 	defer slow.DelaySyncs(syncDelay)() //nolint:errcheck // It returns nil.
 	service := f.dial(slow)
@@ -167,15 +182,27 @@ func TestSlowAuditDiskDelaysNoAnswerAtALowRate(t *testing.T) {
 		time.Sleep(time.Second)
 		require.NoError(t, f.ctx.Err(), "only %d calls took less than %s, expected 3", quickCallCount, syncDelay)
 		startedAt := time.Now()
-		if getCallError(f, service.Apply, client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24"))) == nil && time.Since(startedAt) < syncDelay {
+		if sendCall(f, service) == nil && time.Since(startedAt) < syncDelay {
 			quickCallCount++
 		}
 	}
 }
 
+func TestSlowAuditDiskDelaysNoAnswerAtALowRate(t *testing.T) {
+	requireQuickCallsAtALowRate(t, func(f *fixture, service stubs) error {
+		return getCallError(f, service.Apply, client.NewApplyRequest(putNetwork("audited", "10.0.0.0/24")))
+	})
+}
+
+func TestSlowAuditDiskDelaysNoMaintenanceCall(t *testing.T) {
+	requireQuickCallsAtALowRate(t, func(f *fixture, service stubs) error {
+		return getCallError(f, service.SetWeight, &holdfastv1.SetWeightRequest{Controller: f.Controllers[0].Name, Weight: 100})
+	})
+}
+
 func TestRevocationIsAuditedAfterAPowerCutDespiteAnEarlierQuickCommit(t *testing.T) {
 	clustertest.RunInParallel(t)
-	f := startFixture(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+	f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
 	controller := f.Controllers[0]
 	f.restartWithAuditLog(controller)
 	for range 5 {

@@ -57,8 +57,6 @@ type controller struct {
 	caughtUp atomic.Bool
 	// stopping is set while leadership and agents are handed over, and closed after that.
 	stopping, closed atomic.Bool
-	// lastCommitDuration is the time.Duration of the last successful transaction, or 0 after another audited call.
-	lastCommitDuration atomic.Int64
 }
 
 // Run runs a controller until ctx ends, then hands over its leadership and its

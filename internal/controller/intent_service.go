@@ -68,9 +68,7 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 			s.queueAuditRecord(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
 		}
 		if err == nil {
-			duration := time.Since(started)
-			s.metrics.ObserveApply(duration)
-			s.lastCommitDuration.Store(int64(duration))
+			s.metrics.ObserveApply(time.Since(started))
 		}
 		finish(version, err)
 	})

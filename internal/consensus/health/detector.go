@@ -50,6 +50,8 @@ type SegmentCounts struct{ Sent, Lost int }
 type Progress struct {
 	// SyncDelay and ApplyDelay are the ages of the oldest unfinished write, and of the oldest committed entry that is not applied.
 	SyncDelay, ApplyDelay time.Duration
+	// SyncDurations are those of the last log writes that did not overlap, or 0.
+	SyncDurations [3]time.Duration
 	// ReplicationDelay is the time since the replica last had every committed entry, as a leader confirmed it.
 	ReplicationDelay time.Duration
 	// IsTransferring is set while large entries, a catch-up, a checkpoint or snapshots may fill the member's link.
@@ -82,6 +84,8 @@ type Detector struct {
 	tickCount                           int
 	cpuTime                             time.Duration
 	canVote, hasNewLoss                 bool
+	// hasSlowerDisk is the result of HasSlowerDisk.
+	hasSlowerDisk bool
 
 	// members is sorted by name, and includes self if that is a member.
 	members           []*member

@@ -80,6 +80,7 @@ func (d *Detector) measureSelf(progress Progress) {
 		min(elapsed, probeInterval+maxSchedulingSample), averageTimeConstant)
 	report.CpuCores = updateAverage(report.CpuCores, float32(cpuTime-d.cpuTime)/float32(elapsed), elapsed, averageTimeConstant)
 	d.cpuTime, d.canVote, report.IsTransferring, report.IsOverloaded = cpuTime, progress.CanVote, progress.IsTransferring, progress.IsOverloaded
+	d.compareDisks(progress.SyncDurations[:])
 
 	maxLossScore := report.LossScore
 	if d.hasNewLoss {

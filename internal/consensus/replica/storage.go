@@ -58,6 +58,9 @@ type storageState struct {
 	isMembershipDirty bool
 	// syncLatency is a moving average of the duration of a write.
 	syncLatency time.Duration
+	// syncDurations is health.Progress.SyncDurations. The last of those writes completed at syncMeasuredAt.
+	syncDurations  [3]time.Duration
+	syncMeasuredAt time.Duration
 	// earlyCheckpoint includes entries that Raft has not handed over yet.
 	earlyCheckpoint schema.Position
 	// receivedDigest came with the last checkpoint that was passed to Raft.
@@ -131,6 +134,9 @@ func (r *Replica) CompleteWrite() {
 	r.writes[0] = nil
 	r.writes = r.writes[1:]
 	r.syncLatency += (min(r.now-write.issuedAt, maxSyncLatencySample) - r.syncLatency) / 4
+	if write.issuedAt >= r.syncMeasuredAt { // One stall delays all writes in flight, and must count once.
+		r.syncDurations, r.syncMeasuredAt = [3]time.Duration{r.now - write.issuedAt, r.syncDurations[0], r.syncDurations[1]}, r.now
+	}
 
 	hasNewCheckpoint := write.State.CheckpointIndex > r.durableState.CheckpointIndex
 	r.durableState = write.State

@@ -61,6 +61,9 @@ type replacementAttempt struct {
 // GetSuspects returns the suspected members, sorted by name. The slice is never modified.
 func (r *Replica) GetSuspects() []health.Suspect { return r.suspects }
 
+// HasSlowerDisk is health.Detector.HasSlowerDisk.
+func (r *Replica) HasSlowerDisk() bool { return r.detector.HasSlowerDisk() }
+
 // HealthStatistics is the failure detector's part of the metrics.
 type HealthStatistics struct {
 	// VerdictCounts counts, by cause, the times that this replica has seen a member become a suspect.
@@ -105,6 +108,7 @@ func (r *Replica) measureProgress() health.Progress {
 	r.measureDistance()
 	return health.Progress{
 		SyncDelay: r.getWriteAge(), ApplyDelay: r.getBacklogAge(), ReplicationDelay: r.getReplicationDelay(),
+		SyncDurations:  r.syncDurations,
 		IsTransferring: r.now < max(r.transferringUntil, r.fullLinkUntil) || r.hasBulkTraffic(tickInterval),
 		IsOverloaded:   r.now < r.overloadedUntil,
 		CanVote:        r.raft != nil && r.isVotingMember(),

@@ -2267,9 +2267,11 @@ type HealthProbe struct {
 	// The time since the sender last had every committed entry, as a leader confirmed it.
 	ReplicationDelay int64 `protobuf:"varint,14,opt,name=replication_delay,json=replicationDelay,proto3" json:"replication_delay,omitempty"`
 	// The sender's link is too slow for its present agents.
-	IsOverloaded  bool `protobuf:"varint,15,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOverloaded bool `protobuf:"varint,15,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// The longest of the sender's last three log syncs. 7c16761 does not set it.
+	MaxSyncDuration int64 `protobuf:"varint,16,opt,name=max_sync_duration,json=maxSyncDuration,proto3" json:"max_sync_duration,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HealthProbe) Reset() {
@@ -2405,6 +2407,13 @@ func (x *HealthProbe) GetIsOverloaded() bool {
 		return x.IsOverloaded
 	}
 	return false
+}
+
+func (x *HealthProbe) GetMaxSyncDuration() int64 {
+	if x != nil {
+		return x.MaxSyncDuration
+	}
+	return 0
 }
 
 // SuspicionVote is one voter's vote to suspect a member.
@@ -2708,7 +2717,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vexpected_id\x18\x02 \x01(\x04R\n" +
 	"expectedId\x12.\n" +
-	"\x13expected_joining_id\x18\x03 \x01(\x04R\x11expectedJoiningId\"\xcb\x04\n" +
+	"\x13expected_joining_id\x18\x03 \x01(\x04R\x11expectedJoiningId\"\xf7\x04\n" +
 	"\vHealthProbe\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10echoed_timestamp\x18\x02 \x01(\x06R\x0fechoedTimestamp\x12\x1d\n" +
@@ -2731,7 +2740,8 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\vis_isolated\x18\r \x01(\bR\n" +
 	"isIsolated\x12+\n" +
 	"\x11replication_delay\x18\x0e \x01(\x03R\x10replicationDelay\x12#\n" +
-	"\ris_overloaded\x18\x0f \x01(\bR\fisOverloaded\"Z\n" +
+	"\ris_overloaded\x18\x0f \x01(\bR\fisOverloaded\x12*\n" +
+	"\x11max_sync_duration\x18\x10 \x01(\x03R\x0fmaxSyncDuration\"Z\n" +
 	"\rSuspicionVote\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1f\n" +

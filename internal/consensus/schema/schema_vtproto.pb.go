@@ -738,6 +738,7 @@ func (m *HealthProbe) CloneVT() *HealthProbe {
 	r.IsIsolated = m.IsIsolated
 	r.ReplicationDelay = m.ReplicationDelay
 	r.IsOverloaded = m.IsOverloaded
+	r.MaxSyncDuration = m.MaxSyncDuration
 	if rhs := m.Votes; rhs != nil {
 		tmpContainer := make([]*SuspicionVote, len(rhs))
 		for k, v := range rhs {
@@ -2122,6 +2123,9 @@ func (this *HealthProbe) EqualVT(that *HealthProbe) bool {
 		return false
 	}
 	if this.IsOverloaded != that.IsOverloaded {
+		return false
+	}
+	if this.MaxSyncDuration != that.MaxSyncDuration {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4095,6 +4099,13 @@ func (m *HealthProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxSyncDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSyncDuration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsOverloaded {
 		i--
 		if m.IsOverloaded {
@@ -5178,6 +5189,9 @@ func (m *HealthProbe) SizeVT() (n int) {
 	}
 	if m.IsOverloaded {
 		n += 2
+	}
+	if m.MaxSyncDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxSyncDuration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10087,6 +10101,25 @@ func (m *HealthProbe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverloaded = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSyncDuration", wireType)
+			}
+			m.MaxSyncDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxSyncDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,8 +23,8 @@ type File struct {
 	// As a Writer, syncRequests stops waiting for a stalled sync, and later writes still reach the file.
 	syncRequests *Writer
 	syncer       fileSyncer
-	// slowSyncLimit is the time.Duration of SetSlowSyncLimit.
-	slowSyncLimit atomic.Int64
+	// awaitsSlowSyncs is that of SetAwaitsSlowSyncs.
+	awaitsSlowSyncs atomic.Bool
 }
 
 // slowSyncDuration is that of a sync after which writes do not wait for the next, so that a slow disk delays no client.
@@ -39,9 +38,6 @@ type fileSyncer struct {
 	file atomic.Pointer[os.File]
 	// isSlow and hasFailed describe the last sync.
 	isSlow, hasFailed atomic.Bool
-	// minDuration is the least of durations, those of the last syncs, so that one stall does not raise it.
-	minDuration atomic.Int64
-	durations   [3]time.Duration
 	// namedFile is the last file whose directory entry was synced.
 	namedFile  *os.File
 	failureLog rate.Sometimes
@@ -50,9 +46,7 @@ type fileSyncer struct {
 func (s *fileSyncer) Write(data []byte) (int, error) {
 	file, startedAt := s.file.Load(), time.Now()
 	err := file.Sync()
-	s.durations = [3]time.Duration{time.Since(startedAt), s.durations[0], s.durations[1]}
-	s.isSlow.Store(s.durations[0] > slowSyncDuration)
-	s.minDuration.Store(int64(slices.Min(s.durations[:])))
+	s.isSlow.Store(time.Since(startedAt) > slowSyncDuration)
 	if s.namedFile != file {
 		s.namedFile, err = file, errors.Join(err, durable.SyncDirectory(vfs.Default, filepath.Dir(file.Name())))
 	}
@@ -80,8 +74,8 @@ func NewLazyFile(path string, maxBytes int64) *File {
 	return f
 }
 
-// SetSlowSyncLimit makes Write wait for slow syncs too, unless each of the last three took limit or more. It is safe for concurrent use.
-func (f *File) SetSlowSyncLimit(limit time.Duration) { f.slowSyncLimit.Store(int64(limit)) }
+// SetAwaitsSlowSyncs selects whether Write waits for slow syncs too. It is safe for concurrent use.
+func (f *File) SetAwaitsSlowSyncs(isEnabled bool) { f.awaitsSlowSyncs.Store(isEnabled) }
 
 func openForAppending(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
@@ -113,7 +107,7 @@ func (f *File) Write(data []byte) (count int, err error) {
 
 // syncFile starts a sync, and reports whether that has succeeded by the time it returns.
 func (f *File) syncFile() bool {
-	isAwaited := !f.syncer.isSlow.Load() || f.syncer.minDuration.Load() < f.slowSyncLimit.Load()
+	isAwaited := !f.syncer.isSlow.Load() || f.awaitsSlowSyncs.Load()
 	f.syncer.file.Store(f.file)
 	_, _ = f.syncRequests.Write([]byte{0}) // It always succeeds.
 	return isAwaited && f.syncRequests.waitForSink() && !f.syncer.hasFailed.Load()

@@ -124,7 +124,7 @@ func (c *controllerNode) start() {
 		Name: c.name, DataDirectory: c.getPath("data"), RuntimeDirectory: c.getPath("runtime"), Credentials: c.credentials,
 		APIAddress: c.getAddress(apiPort), PeerAddress: c.getAddress(peerPort), AgentAddress: c.getAddress(agentPort),
 		MaxConcurrentWrites: controller.DefaultMaxConcurrentWrites, Logger: logger, AuditLogger: slog.New(slog.DiscardHandler),
-		FlushAuditLog: func(time.Duration) {}, GetDroppedLogCount: func() uint64 { return 0 }, OnStarted: func() {},
+		FlushAuditLog: func(bool) {}, GetDroppedLogCount: func() uint64 { return 0 }, OnStarted: func() {},
 	}
 	for _, peer := range c.controllers {
 		config.Seeds = append(config.Seeds, peer.getAddress(peerPort))
