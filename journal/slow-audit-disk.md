@@ -16,4 +16,6 @@
 
 **Cost.** A probe has one more field, which earlier releases ignore. Their voters count as slow, so until a majority is upgraded only the verdict ends the wait. On a disk that is slower than the majority's, a power cut can now lose the record of a maintenance call, as it can that of a write: [lost-audit-records.md](lost-audit-records.md).
 
+The tester's case with 0.6 s between writes, which gives no verdict, had medians of 193 and 198 ms before the fix and 94 and 95 ms after it, against 88 to 96 ms without the fault.
+
 **Tests.** `TestSlowAuditDiskDelaysNoMaintenanceCall` failed before. `TestDiskIsSlowerOnlyIfNoCommitWaitsForOneLikeIt` has the rule, with and without distance. The race between two calls had no test, and its variable is gone. The process tests now keep their files on tmpfs, because a stall of the machine's own disk added to the injected delay.
