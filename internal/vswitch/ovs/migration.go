@@ -80,8 +80,11 @@ func (s *Switch) transferConnections(ctx context.Context, tracker connectionTrac
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
 	transfer := responder.NewTransfer(connection, tracker, s.readView)
-	transfer.HasGuestLeft = s.hasGuestLeft
+	transfer.HasGuestLeft, transfer.IsZonePrepared = s.hasGuestLeft, s.isZoneWritten
 	runPass := func() error {
+		for range len(s.transferRequests) {
+			transfer.AddRequest(<-s.transferRequests)
+		}
 		epoch := s.GetState().Fence.Epoch
 		transfer.StationarySlots = s.stationarySlots.Load().getSlots(epoch)
 		defer func() { s.stationarySlots.Store(&stationarySlots{transfer.StationarySlots, epoch}) }()
@@ -97,6 +100,16 @@ func (s *Switch) transferConnections(ctx context.Context, tracker connectionTrac
 		return err
 	}
 	return runPass() // It repairs what the last transfer packets have left.
+}
+
+// isZoneWritten reports false during a write instead of waiting, because a Transfer pauses in proportion to its passes.
+func (s *Switch) isZoneWritten(zone uint16) bool {
+	if !s.mutex.TryLock() {
+		return false
+	}
+	defer s.mutex.Unlock()
+	_, isUsed := s.zones.used[zone]
+	return isUsed
 }
 
 // hasGuestLeft implements responder.Transfer.HasGuestLeft. It reports false if it does not know the port.

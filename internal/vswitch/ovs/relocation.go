@@ -120,6 +120,13 @@ func (s *Switch) saveDepartures(relocation *responder.Relocation) (err error) {
 
 // forwardRelocationMessage does not block. The sender repeats a message that is dropped.
 func (s *Switch) forwardRelocationMessage(packet responder.Packet) {
+	if request, isRequest := responder.DecodeTransferRequest(packet); isRequest {
+		select {
+		case s.transferRequests <- request:
+		default:
+		}
+		return
+	}
 	select {
 	case s.relocationPackets <- packet:
 		wait.Signal(s.relocationSignal)

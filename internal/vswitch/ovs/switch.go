@@ -80,6 +80,8 @@ type Switch struct {
 	// portSignal tells relocateConnections of such a write, and relocationSignal of an element in relocationPackets.
 	portSignal, relocationSignal chan struct{}
 	relocationPackets            chan responder.Packet
+	// transferRequests is for the next pass of a responder.Transfer.
+	transferRequests chan responder.TransferRequest
 	// retainedZones is sorted. See responder.Zones.
 	retainedZones atomic.Pointer[[]uint16]
 	// stationarySlots is for the next responder.Transfer.
@@ -145,6 +147,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.observation, s.dutyErrors = &observation{}, map[duty]string{}
 	s.migrationSignal, s.portSignal, s.relocationSignal = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.relocationPackets = make(chan responder.Packet, relocationQueueLength)
+	s.transferRequests = make(chan responder.TransferRequest, packetQueueLength)
 	s.changedNeighbors, s.localSignal = make(chan []responder.NeighborChange, packetQueueLength), make(chan struct{}, 1)
 	state, err := file.loadState()
 	if err != nil {

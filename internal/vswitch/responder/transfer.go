@@ -37,6 +37,11 @@ type Transfer struct {
 	StationarySlots map[uint16]bool
 	// HasGuestLeft reports whether the port in slot has no live interface here.
 	HasGuestLeft func(slot uint16) bool
+	// IsZonePrepared reports whether the switch has the flows of the port in slot.
+	IsZonePrepared func(slot uint16) bool
+	// requests has those since the previous pass, and requestAges the passes since each arriving port's first one.
+	requests    map[TransferRequest]bool
+	requestAges map[entry.PortMigration]int
 	// arrivingZones and leavingZones have those of the previous pass.
 	arrivingZones, leavingZones []uint16
 	// sendDuration is the part of the last pass that followed its walks of the conntrack table.
@@ -51,7 +56,10 @@ type transferKey struct {
 
 // NewTransfer returns a Transfer for the switch whose flows derive from the view of readView.
 func NewTransfer(target Switch, datapath Datapath, readView vswitch.ViewReader) *Transfer {
-	return &Transfer{responder: New(target, readView, nil), datapath: datapath, HasGuestLeft: func(uint16) bool { return false }}
+	return &Transfer{
+		responder: New(target, readView, nil), datapath: datapath, requests: map[TransferRequest]bool{},
+		HasGuestLeft: func(uint16) bool { return false }, IsZonePrepared: func(uint16) bool { return true },
+	}
 }
 
 // HasMigrations reports whether any port of the view of readView arrives or leaves.
@@ -79,6 +87,7 @@ func (l *localView) listStationarySlots() map[uint16]bool {
 func (t *Transfer) RunPass() error {
 	t.responder.cache.reset()
 	t.sendDuration = 0
+	defer clear(t.requests)
 	local := t.responder.readLocalView()
 	var zones, arrivingZones []uint16
 	for _, migration := range local.migrations {
@@ -94,6 +103,9 @@ func (t *Transfer) RunPass() error {
 		}
 	}
 	t.arrivingZones = arrivingZones
+	if err := t.requestTransfers(local); err != nil {
+		return err
+	}
 	if len(zones) == 0 {
 		t.ages, t.leavingZones, t.StationarySlots = nil, nil, local.listStationarySlots()
 		return nil
@@ -105,7 +117,8 @@ func (t *Transfer) RunPass() error {
 	sendStart := time.Now()
 	ages := map[transferKey]int{}
 	for _, migration := range local.migrations {
-		target := t.findTarget(migration)
+		target := t.findMigrationHost(migration, true)
+		isRequested := t.requests[TransferRequest{portIdentity{Network: migration.Network, MAC: migration.MAC}, target}]
 		hasGuestLeft := sync.OnceValue(func() bool { return t.HasGuestLeft(migration.Slot) })
 		var due []vswitch.TrackedConnection
 		for _, connection := range connections[migration.Slot] {
@@ -113,8 +126,12 @@ func (t *Transfer) RunPass() error {
 			if connection.Protocol == flow.ProtocolUDP && t.ages[key] == 0 && local.mayBeFromCopy(migration, connection.Connection) && t.mayPostdateMove(key, hasGuestLeft) {
 				continue
 			}
-			ages[key] = t.ages[key] + 1
-			if target != 0 && isAnnouncementDue(t.ages[key]) {
+			age := t.ages[key]
+			if isRequested {
+				age = min(age, 1)
+			}
+			ages[key] = age + 1
+			if target != 0 && isAnnouncementDue(age) {
 				due = append(due, connection)
 			}
 		}
@@ -171,10 +188,10 @@ func (l *localView) mayBeFromCopy(migration entry.PortMigration, connection vswi
 	return !migration.IsProvider || l.mayHoldAddress(migration.Network, source)
 }
 
-// findTarget returns 0 if the migration has ended.
-func (t *Transfer) findTarget(migration entry.PortMigration) (tunnelIP entry.IP) {
+// findMigrationHost returns the target or the source of migration, or 0 if that has ended.
+func (t *Transfer) findMigrationHost(migration entry.PortMigration, isTarget bool) (tunnelIP entry.IP) {
 	t.responder.readPartition(entry.PartitionNetwork, migration.Network, func(record entry.Record) {
-		if copied := record.MigrationCopy(); record.Kind() == entry.KindMigrationCopy && copied.IsTarget && copied.MAC == migration.MAC {
+		if copied := record.MigrationCopy(); record.Kind() == entry.KindMigrationCopy && copied.IsTarget == isTarget && copied.MAC == migration.MAC {
 			tunnelIP = copied.TunnelIP
 		}
 	})
