@@ -7,6 +7,7 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -18,8 +19,10 @@ const maxAuditedOperations = 16
 // auditCall logs the outcome of a state-changing call with its caller. The record has
 // left the process when auditCall returns, so a crash cannot lose that of an answered call.
 func (c *controller) auditCall(ctx context.Context, method string, err error, details ...slog.Attr) {
-	if apiserver.GetOutcome(err) == apiserver.ReasonConflict {
-		return // The attempt is repeated.
+	if fence := consensus.GetFence(ctx); err != nil && fence != nil && fence.IsAdvanced() {
+		details = append(details, slog.Bool("has_effect", true))
+	} else if apiserver.GetOutcome(err) == apiserver.ReasonConflict {
+		return // The attempt has changed nothing, and is repeated.
 	}
 	c.queueAuditRecord(ctx, method, err, details...)
 	c.flushAuditLog()
