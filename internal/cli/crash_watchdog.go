@@ -67,10 +67,18 @@ func startCrashWatchdog(sinkDescriptor int) error {
 		err := unix.PthreadSigmask(unix.SIG_SETMASK, &allSignals, nil)
 		if maskResult <- err; err == nil {
 			polled := [2]unix.PollFd{{Fd: int32(sinkDescriptor), Events: unix.POLLOUT}, {Fd: int32(crashPipe), Events: unix.POLLIN}}
-			runCrashWatchdog(heartbeats, &polled, new(unix.NsecToTimespec(int64(heartbeatInterval))), new(unix.Timespec), new(uint64), new(uint64(1)<<(unix.SIGQUIT-1)))
+			runCrashWatchdog(heartbeats, &polled, new(unix.NsecToTimespec(int64(heartbeatInterval))), new(unix.Timespec), new(uint64), new(uint64(1)<<(unix.SIGQUIT-1)), new(signalInfo), os.Getpid())
 		}
 	}()
 	return os.NewSyscallError("block signals", <-maskResult)
+}
+
+// signalInfo is the siginfo_t of a signal that a process has sent.
+type signalInfo struct {
+	_        [3]int32
+	_        [0]uintptr // This aligns the union.
+	senderID int32
+	_        [112]byte
 }
 
 // entersyscall releases the caller's processor, as each system call does. The runtime keeps it linkable: go.dev/issue/67401.
@@ -82,7 +90,7 @@ func entersyscall()
 //
 //go:nosplit
 //go:norace
-func runCrashWatchdog(heartbeats int, polled *[2]unix.PollFd, interval, zeroTimeout *unix.Timespec, counter, quitMask *uint64) {
+func runCrashWatchdog(heartbeats int, polled *[2]unix.PollFd, interval, zeroTimeout *unix.Timespec, counter, quitMask *uint64, signal *signalInfo, processID int) {
 	sink, crashPipe := &polled[0], &polled[1]
 	entersyscall()
 	for missedCount := 0; missedCount < crashIntervalCount || missedCount < stallIntervalCount && crashPipe.Revents&unix.POLLIN == 0; {
@@ -93,8 +101,14 @@ func runCrashWatchdog(heartbeats int, polled *[2]unix.PollFd, interval, zeroTime
 			missedCount = 0
 		}
 		// With GOTRACEBACK=crash, the runtime ends its report by passing SIGQUIT to each thread, and waits 10 s for one that blocks it.
-		// While the sink is full, the handler would block this thread too. It can fill at any time, so only a pending signal is taken.
-		if crashPipe.Revents&unix.POLLIN != 0 && sink.Revents != 0 {
+		// The handler never returns, so this thread takes no signal while the sink is full, nor one of another process, which can arrive during the report.
+		if crashPipe.Revents&unix.POLLIN == 0 || sink.Revents == 0 {
+			continue
+		}
+		_, _, errno = syscall.RawSyscall6(unix.SYS_RT_SIGTIMEDWAIT,
+			uintptr(unsafe.Pointer(quitMask)), uintptr(unsafe.Pointer(signal)), uintptr(unsafe.Pointer(zeroTimeout)), unsafe.Sizeof(*quitMask), 0, 0)
+		if errno == 0 && int(signal.senderID) == processID {
+			_, _, _ = syscall.RawSyscall6(unix.SYS_KILL, uintptr(processID), uintptr(unix.SIGQUIT), 0, 0, 0, 0)
 			_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGPROCMASK, unix.SIG_UNBLOCK, uintptr(unsafe.Pointer(quitMask)), 0, unsafe.Sizeof(*quitMask), 0, 0)
 			_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGPROCMASK, unix.SIG_BLOCK, uintptr(unsafe.Pointer(quitMask)), 0, unsafe.Sizeof(*quitMask), 0, 0)
 		}

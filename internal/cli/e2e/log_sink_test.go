@@ -16,12 +16,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // openFailedSink returns a pipe whose reader has closed it or, if isBlocked is set, has let it fill up.
@@ -150,8 +152,26 @@ func crashControllerWithin(t *testing.T, exitTimeout time.Duration, sink *os.Fil
 		prepare(ctx, running, daemon.Process.Pid)
 	}
 	require.NoError(t, daemon.Process.Signal(syscall.SIGABRT))
-	defer time.AfterFunc(exitTimeout, cancel).Stop()
+	go func() {
+		waitWhileBlocked(ctx, daemon.Process.Pid, exitTimeout)
+		cancel()
+	}()
 	require.EqualError(t, daemon.Wait(), "exit status 2", "the crashed daemon has not exited")
+}
+
+// waitWhileBlocked returns once every thread of the process has slept for duration, or ctx ends. It counts its samples,
+// so neither a stall of the machine nor a wait of the process for a CPU adds to that time.
+func waitWhileBlocked(ctx context.Context, processID int, duration time.Duration) {
+	const interval = 100 * time.Millisecond
+	for duration > 0 && wait.Sleep(ctx, interval) == nil {
+		threads, _ := procfs.AllThreads(processID) // If the process has exited, ctx is about to end.
+		if !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+			statistics, err := thread.Stat()
+			return err != nil || statistics.State != "S"
+		}) {
+			duration -= interval
+		}
+	}
 }
 
 func TestCrashedDaemonExitsDespiteABlockedLogSink(t *testing.T) {
@@ -267,6 +287,26 @@ func TestCrashedDaemonExitsDespiteRepeatedSignalsAndAFullLogSink(t *testing.T) {
 		go func() {
 			for process.Signal(syscall.SIGQUIT) == nil { // Each one stops another thread.
 				time.Sleep(30 * time.Millisecond)
+			}
+		}()
+	})
+}
+
+func TestCrashedDaemonExitsDespiteRepeatedSignalsAndASinkThatFillsLater(t *testing.T) {
+	t.Parallel()
+	reader, writer := openPipe(t)
+	crashControllerWithin(t, time.Minute, writer, func(_ context.Context, _ *cluster.Cluster, processID int) {
+		process, err := os.FindProcess(processID)
+		require.NoError(t, err)
+		// While the daemon is paused, the test takes a part of the report. The watchdog then finds a writable sink and a pending signal.
+		go func() {
+			for signalCount := 0; process.Signal(syscall.SIGQUIT) == nil; signalCount++ {
+				time.Sleep(10 * time.Millisecond)
+				if signalCount == 50 && process.Signal(syscall.SIGSTOP) == nil {
+					time.Sleep(500 * time.Millisecond)
+					_, _ = reader.Read(make([]byte, 2*os.Getpagesize())) // The test checks only the exit.
+					_ = process.Signal(syscall.SIGCONT)
+				}
 			}
 		}()
 	})
