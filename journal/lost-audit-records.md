@@ -14,6 +14,6 @@ That rule lost records at a power cut on any disk with syncs above 20 ms, even a
 
 **Cost.** With `--audit-log`, an answer waits for one more sync, on the called controller's disk; changes reach the switches without it. A controller whose disks become slow delays its first three or four answers. If both disks stall, one batch of answers waits 250 ms for each. A record can be in both files. The fallback takes up to 256 MiB of the data disk, and holds the whole log if the records go to standard error.
 
-**Limits.** A record is still lost if both files fail, or when a size limit discards it. Standard error cannot be synced. A power cut loses the last records if both disks stall for 250 ms, or are much slower than the other controllers' (`TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteAStalledDisk`). No local fix is possible for that: an answer either waits for one of those disks, or precedes its record's sync. Sending the record to another member would need a new call, which no earlier release has, and was not built.
+**Limits.** A record is still lost if both files and standard error fail, or when a size limit discards it. Standard error cannot be synced. A power cut loses the last records if both disks stall for 250 ms, or are much slower than the other controllers' (`TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteAStalledDisk`). No local fix is possible for that: an answer either waits for one of those disks, or precedes its record's sync. Sending the record to another member would need a new call, which no earlier release has, and was not built.
 
 **Tests.** `TestAcknowledgedWritesAreAuditedDespiteAFailedSink`, `TestAcknowledgedWriteIsAuditedAfterAPowerCut`, `TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteSlowSyncs` and `TestLinesThatAreNotSyncedAlsoGoToTheFallback`.

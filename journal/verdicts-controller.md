@@ -23,6 +23,7 @@
 | Audit records are lost at a power cut, or behind a blocked sink, although every acknowledged write is to have one | fixed | [lost-audit-records.md](lost-audit-records.md). |
 | A power cut loses the last audit records of a controller whose disks stall, or are slower than its peers' | open | Its answers would have to wait for those disks, which must delay no client. A kill loses none: [lost-audit-records.md](lost-audit-records.md). |
 | A slow disk without a verdict delays maintenance calls, and writes across sites | fixed | [slow-audit-disk.md](slow-audit-disk.md). |
+| A rotation, a full disk or a partial replacement leaves a call without an audit record | fixed | [logrotate-loses-audit-records.md](logrotate-loses-audit-records.md), [full-disk-loses-audit-records.md](full-disk-loses-audit-records.md) and [partial-call-without-audit-record.md](partial-call-without-audit-record.md). |
 | The second rename of the audit log discards records | inherent | A disk is finite. `--audit-log-max-size 0` leaves the rotation to the operator. |
 | Throttled and malformed calls have no audit record | no broken promise | They change nothing. Records of them would let a flood displace those of writes. |
 | A controller has no memory limit | no broken promise | Calls, watches, frames and outcomes have bounds: [light-tenants-outcomes.md](light-tenants-outcomes.md). The rest is the intent, which must stay whole. |

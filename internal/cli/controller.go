@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log/slog"
 	"path/filepath"
 
@@ -54,7 +55,8 @@ calls in progress and exits.`,
 			}
 			config.Logger, config.AuditLogger, config.OnStarted = slog.Default(), slog.Default(), notifyReady
 			config.GetDroppedLogCount = logWriter.GetDroppedCount
-			auditWriter := logWriter
+			fallbackFile := logbuffer.NewLazyFile(filepath.Join(config.DataDirectory, auditFallbackName), auditFallbackBytes)
+			auditWriter, fallbackSink := logWriter, io.Writer(fallbackFile)
 			if auditFile != "" {
 				file, err := logbuffer.OpenFile(auditFile, int64(auditMebibytes)<<20)
 				if err != nil {
@@ -62,11 +64,11 @@ calls in progress and exits.`,
 				}
 				auditWriter = logbuffer.NewWriter(file)
 				defer auditWriter.Close()
+				fallbackSink = logbuffer.FailoverSink{Sink: fallbackFile, Fallback: logWriter} // Both files can be on one full disk.
 				config.AuditLogger = slog.New(slog.NewJSONHandler(auditWriter, nil))
 				config.GetDroppedLogCount = func() uint64 { return logWriter.GetDroppedCount() + auditWriter.GetDroppedCount() }
 			}
-			fallbackFile := logbuffer.NewLazyFile(filepath.Join(config.DataDirectory, auditFallbackName), auditFallbackBytes)
-			auditWriter.SetFallback(logbuffer.NewWriter(fallbackFile))
+			auditWriter.SetFallback(logbuffer.NewWriter(fallbackSink))
 			config.FlushAuditLog = func(awaitsSlowSyncs bool) {
 				fallbackFile.SetAwaitsSlowSyncs(awaitsSlowSyncs)
 				auditWriter.Flush()

@@ -1,9 +1,11 @@
 package controller_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -49,6 +51,43 @@ func TestAcknowledgedWritesAreAuditedDespiteAFailedSink(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAcknowledgedWriteIsAuditedDespiteAFullDisk(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--audit-log", "/dev/full"}})
+	controller := f.Controllers[0]
+	require.NoError(t, os.Symlink("/dev/full", filepath.Join(controller.DataDirectory, "audit-fallback.log")))
+	f.apply(putNetwork("audited", "10.0.0.0/24"))
+	f.waitUntil(func() error {
+		content, err := os.ReadFile(controller.LogFile)
+		if !strings.Contains(string(content), `"operations":"put network/audited"`) {
+			return errors.Join(errors.New("the log has no record of the write"), err)
+		}
+		return nil
+	})
+}
+
+func TestReplacementThatTakesEffectInPartIsAudited(t *testing.T) {
+	clustertest.RunInParallel(t)
+	auditFile := filepath.Join(t.TempDir(), "audit.log")
+	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, ControllerArguments: []string{"--audit-log", auditFile}})
+	voter, result := f.Controllers[0], make(chan error, 1)
+	replacement, member := f.prepareController()
+	service := f.dial(voter)
+	go func() {
+		result <- getCallError(f, service.ReplaceMember, &holdfastv1.ReplaceMemberRequest{Name: f.Controllers[1].Name, Replacement: member})
+	}()
+	f.waitForStatus(voter, func(status *holdfastv1.GetStatusResponse) bool { return findController(status, member.Name) != nil })
+	f.waitUntil(func() error { // It conflicts with the removal that follows.
+		return getCallError(f, service.SetWeight, &holdfastv1.SetWeightRequest{Controller: voter.Name, Weight: 50})
+	})
+	time.Sleep(time.Second) // The controller would repeat a shorter attempt by itself.
+	f.startControllers(replacement)
+	require.Error(t, <-result)
+	content, err := os.ReadFile(auditFile)
+	require.NoError(t, err)
+	require.Regexp(t, `"method":"ReplaceMember".*"replacement":"`+member.Name+`","has_effect":true`, string(content))
 }
 
 // startFixtureInMemory keeps the files on tmpfs, so that a sync takes only the delay that the test adds, whatever the machine's disk does.

@@ -2,6 +2,7 @@ package logbuffer
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,12 +15,14 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/durable"
 )
 
-// File appends to a file whose size is limited. It tolerates truncation by another program, and is not safe for concurrent use.
+// File appends to a file whose size is limited. It tolerates renaming and truncation by another program, and is not safe for concurrent use.
 type File struct {
 	path       string
 	maxBytes   int64
 	file       *os.File
 	failureLog rate.Sometimes
+	// endsWithLine says that the last write to file was complete.
+	endsWithLine bool
 	// As a Writer, syncRequests stops waiting for a stalled sync, and later writes still reach the file.
 	syncRequests *Writer
 	syncer       fileSyncer
@@ -84,8 +87,8 @@ func openForAppending(path string) (*os.File, error) {
 // Write never divides data between two files. If the file cannot be replaced, it grows beyond its limit.
 // It returns errNotSynced if the sync is slow, has stalled or has failed, so that a Writer passes data to its fallback too.
 func (f *File) Write(data []byte) (count int, err error) {
-	if f.file == nil {
-		if f.file, err = openForAppending(f.path); err != nil {
+	if f.file == nil || f.isReplaced() {
+		if err := f.reopen(); err != nil {
 			return 0, err
 		}
 	}
@@ -98,11 +101,39 @@ func (f *File) Write(data []byte) (count int, err error) {
 			})
 		}
 	}
+	if isRegular && !f.endsWithLine && hasPartialLine(f.path) {
+		if _, err := f.file.WriteString("\n"); err != nil {
+			return 0, err
+		}
+	}
 	count, err = f.file.Write(data)
+	f.endsWithLine = err == nil
 	if isRegular && !f.syncFile() && err == nil {
 		err = errNotSynced
 	}
 	return count, err
+}
+
+// isReplaced reports whether path is missing or names another regular file, as after a rotation by logrotate.
+func (f *File) isReplaced() bool {
+	opened, openedError := f.file.Stat()
+	named, err := os.Stat(f.path)
+	return openedError == nil && opened.Mode().IsRegular() &&
+		(errors.Is(err, os.ErrNotExist) || err == nil && named.Mode().IsRegular() && !os.SameFile(opened, named))
+}
+
+// hasPartialLine reports whether the file at path ends within a line, as after a full disk or a power cut.
+func hasPartialLine(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	lastByte := []byte{'\n'}
+	if _, err := file.Seek(-1, io.SeekEnd); err == nil { // It fails for an empty file.
+		_, _ = file.Read(lastByte)
+	}
+	return lastByte[0] != '\n'
 }
 
 // syncFile starts a sync, and reports whether that has succeeded by the time it returns.
@@ -117,11 +148,15 @@ func (f *File) rotate() error {
 	if err := os.Rename(f.path, f.path+".old"); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
+	return f.reopen()
+}
+
+func (f *File) reopen() error {
 	replacement, err := openForAppending(f.path)
 	if err != nil {
 		return err
 	}
-	_ = f.file.Close() // It buffers nothing.
-	f.file = replacement
+	_ = f.file.Close() // It buffers nothing, and may be nil.
+	f.file, f.endsWithLine = replacement, false
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,4 +62,45 @@ func TestLinesThatAreNotSyncedAlsoGoToTheFallback(t *testing.T) {
 		require.Equal(t, "line\n", string(content), name)
 	}
 	require.Zero(t, writer.GetDroppedCount())
+}
+
+func requireContent(t *testing.T, path, expected string) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, string(content), path)
+}
+
+func TestFileFollowsARotationByRenaming(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.log")
+	file, err := OpenFile(path, 0)
+	require.NoError(t, err)
+	writeLine(t, file, "1st\n")
+	require.NoError(t, os.Rename(path, path+".1"))
+	writeLine(t, file, "2nd\n")
+	require.NoError(t, os.Rename(path, path+".2"))
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	writeLine(t, file, "3rd\n")
+	requireContent(t, path+".1", "1st\n")
+	requireContent(t, path+".2", "2nd\n")
+	requireContent(t, path, "3rd\n")
+}
+
+func TestLineDoesNotContinueAPartialOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.log")
+	require.NoError(t, os.WriteFile(path, []byte("1s"), 0o600))
+	file, err := OpenFile(path, 0)
+	require.NoError(t, err)
+	writeLine(t, file, "2nd\n")
+	// A write fails after two bytes.
+	_, err = file.file.WriteString("3r")
+	require.NoError(t, err)
+	writable := file.file
+	file.file, err = os.Open(path)
+	require.NoError(t, err)
+	_, err = file.Write([]byte("d\n"))
+	require.ErrorIs(t, err, syscall.EBADF)
+	file.file = writable
+	writeLine(t, file, "4th\n")
+	writeLine(t, file, "5th\n")
+	requireContent(t, path, "1s\n2nd\n3r\n4th\n5th\n")
 }

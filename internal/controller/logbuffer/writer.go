@@ -174,7 +174,7 @@ func (w *Writer) writeLines(lines []byte) {
 		if count, err := w.sink.Write(lines); errors.Is(err, errNotSynced) {
 			failedLines = lines
 		} else if err != nil {
-			failedLines = lines[bytes.LastIndexByte(lines[:count], '\n')+1:]
+			failedLines = getUnwrittenLines(lines, count)
 			w.droppedCount.Add(uint64(bytes.Count(failedLines, []byte{'\n'})))
 		}
 	}
@@ -184,6 +184,10 @@ func (w *Writer) writeLines(lines []byte) {
 		w.divertLines(failedLines)
 	}
 	w.writeStart, w.inFlight, w.isDiverting = time.Time{}, nil, false
+}
+
+func getUnwrittenLines(lines []byte, writtenCount int) []byte {
+	return lines[bytes.LastIndexByte(lines[:writtenCount], '\n')+1:]
 }
 
 // GetDroppedCount returns the number of lines that the sink did not receive.
