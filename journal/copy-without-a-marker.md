@@ -21,6 +21,8 @@ Counting every directory without a marker as a copy was rejected: a single voter
 
 **An interrupted start.** A third tester, a model, killed the first start on a copy after Pebble had created its WAL and before the marker existed. The next start took that WAL for a run of an earlier release, and resumed without an acknowledged write. For `cp -r`, the rule above had caused this. The marker is now stored before the log is opened for writing (`TestCopyIsMarkedBeforeAWALIsCreated`).
 
+**The opposite error.** A fourth tester, a model, killed the first start on a directory that had been moved with `cp -r` and run since. That start had truncated `LOCK` without creating a WAL, so the next one took the directory for a copy. If `LOCK` shows a run, the marker is now stored before the log is locked, with the sequence 1, and a marker with a sequence overrides the file times (`TestInterruptedStartDoesNotMakeAMovedLogACopy`).
+
 **Limits.** A file system without creation times shows no such copy. Nor does a copy without its modification times, if it is put beside older files or its log has no command. Nor does a copy that an earlier release has run. Those remain in the README's row for snapshots.
 
 **Tests.** `TestCopyOfALogWithoutAMarkerIsRecognized`, which fails without any one of the three conditions on a start, `TestDataDirectoryOfEachReleaseOpens`, and `TestSingleVoterThatIsUpgradedWithARebootResumesUnaided` against too strict a rule.

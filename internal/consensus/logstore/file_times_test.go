@@ -1,9 +1,12 @@
 package logstore
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -133,16 +137,8 @@ func TestCopyOfALogWithoutAMarkerIsRecognized(t *testing.T) {
 			t.Parallel()
 			directory := t.TempDir()
 			writeWithoutMarker(t, directory, 1)
-			if metadata, err := readMetadata(vfs.Default, directory); err == nil && metadata.createdAt.IsZero() {
-				t.Skip("the file system stores no creation times")
-			}
-			directory = test.prepare(t, directory)
-			for range 2 { // The first start writes a marker, which must keep the verdict.
-				store, disk, err := openStore(t, vfs.Default, directory)
-				require.NoError(t, err)
-				require.NoError(t, store.Close())
-				require.Equal(t, test.isCopy, disk.IsCopy)
-			}
+			skipWithoutCreationTimes(t, directory)
+			requireCopyVerdict(t, test.prepare(t, directory), test.isCopy)
 		})
 	}
 }
@@ -151,9 +147,7 @@ func TestCopyOfALogWithoutAMarkerIsRecognized(t *testing.T) {
 func TestCopyIsMarkedBeforeAWALIsCreated(t *testing.T) {
 	directory := t.TempDir()
 	writeWithoutMarker(t, directory, 1)
-	if metadata, err := readMetadata(vfs.Default, directory); err == nil && metadata.createdAt.IsZero() {
-		t.Skip("the file system stores no creation times")
-	}
+	skipWithoutCreationTimes(t, directory)
 	directory = copyDirectory(t, directory)
 	verdicts := make(chan bool, 100)
 	store, _, err := openStore(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -168,4 +162,120 @@ func TestCopyIsMarkedBeforeAWALIsCreated(t *testing.T) {
 	require.NoError(t, store.Close())
 	require.NotEmpty(t, verdicts)
 	require.True(t, <-verdicts, "the marker does not show the copy yet")
+}
+
+func skipWithoutCreationTimes(t *testing.T, directory string) {
+	if metadata, err := readMetadata(vfs.Default, directory); err == nil && metadata.createdAt.IsZero() {
+		t.Skip("the file system stores no creation times")
+	}
+}
+
+// requireCopyVerdict opens the log twice, because the first start must keep its verdict.
+func requireCopyVerdict(t *testing.T, directory string, isCopy bool) {
+	for range 2 {
+		store, disk, err := openStore(t, vfs.Default, directory)
+		require.NoError(t, err)
+		require.NoError(t, store.Close())
+		require.Equal(t, isCopy, disk.IsCopy)
+	}
+}
+
+func TestInterruptedStartDoesNotMakeAMovedLogACopy(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	writeWithoutMarker(t, directory, 1)
+	skipWithoutCreationTimes(t, directory)
+	directory = copyAndWait(t, directory)
+	startWithoutMarker(t, directory)
+	waitForFileClock(t)
+	isLocked := false
+	_, _, err := openStore(t, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isLocked {
+			return syscall.EIO
+		}
+		isLocked = operation.Kind == errorfs.OpLock
+		return nil
+	})), directory)
+	require.ErrorIs(t, err, syscall.EIO)
+	requireCopyVerdict(t, directory, false)
+}
+
+// runEarlierRelease opens the log and stores a state with each of conditions. It leaves the marker as it is.
+func runEarlierRelease(t *testing.T, directory string, conditions ...schema.Condition) {
+	store, err := openPebble(directory, Options{FileSystem: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}, false)
+	require.NoError(t, err)
+	disk, err := store.load(store.ReadEntries)
+	require.NoError(t, err)
+	for _, condition := range conditions {
+		disk.State.Sequence, disk.State.Condition = disk.State.Sequence+1, condition
+		require.NoError(t, store.Write(&replica.Write{State: disk.State}))
+	}
+	require.NoError(t, store.Close())
+	waitForFileClock(t)
+}
+
+// overwriteFiles copies the files of source that match pattern over those in destination, as cp does.
+func overwriteFiles(t *testing.T, source, destination, pattern string, keepsTimes bool) {
+	paths, err := filepath.Glob(filepath.Join(source, pattern))
+	require.NoError(t, err)
+	for _, path := range paths {
+		info, statErr := os.Stat(path)
+		data, err := os.ReadFile(path)
+		require.NoError(t, errors.Join(statErr, err))
+		target := filepath.Join(destination, filepath.Base(path))
+		require.NoError(t, os.WriteFile(target, data, 0o600))
+		if keepsTimes {
+			require.NoError(t, os.Chtimes(target, info.ModTime(), info.ModTime()))
+		}
+	}
+}
+
+func TestLogThatWasMovedAndRunDuringADowngradeIsNoCopy(t *testing.T) {
+	t.Parallel()
+	const proven, unverified = schema.Condition_CONDITION_PROVEN, schema.Condition_CONDITION_UNVERIFIED
+	for _, keepsTimes := range []bool{false, true} {
+		for name, prepare := range map[string]func(t *testing.T, original, moved string){
+			"run":           func(t *testing.T, _, moved string) { runEarlierRelease(t, moved, unverified, proven) },
+			"never_started": func(*testing.T, string, string) {},
+			"only_opened":   func(t *testing.T, _, moved string) { runEarlierRelease(t, moved) },
+			"never_proven":  func(t *testing.T, _, moved string) { runEarlierRelease(t, moved, unverified) },
+			"opened_by_this_release": func(t *testing.T, _, moved string) {
+				store, disk, err := openStore(t, vfs.Default, moved)
+				require.NoError(t, err)
+				// The power fails between the sync of the log and that of the marker.
+				require.NoError(t, store.marker.file.Close())
+				store.marker = nil
+				require.NoError(t, errors.Join(store.Write(&replica.Write{State: disk.State}), store.Close()))
+			},
+			// The second pass of an incremental copy takes the files that have changed, with the WAL last.
+			"copied_twice": func(t *testing.T, original, moved string) {
+				runEarlierRelease(t, original, proven)
+				for _, pattern := range []string{MarkerFileName, "LOCK", "MANIFEST-*", "marker.manifest.*", "*.sst", "*.log"} {
+					overwriteFiles(t, original, moved, pattern, keepsTimes)
+				}
+			},
+		} {
+			t.Run(fmt.Sprintf("%s,keeps_times=%t", name, keepsTimes), func(t *testing.T) {
+				t.Parallel()
+				original, moved := t.TempDir(), t.TempDir()
+				skipWithoutCreationTimes(t, original)
+				requireCopyVerdict(t, original, false)
+				// The log is ahead of the marker, as in a copy of a running controller's directory.
+				runEarlierRelease(t, original, proven)
+				overwriteFiles(t, original, moved, "*", keepsTimes)
+				if !keepsTimes {
+					// Otherwise a stall of this test within a file's copy would look like a later rewrite.
+					for _, pattern := range []string{MarkerFileName, "marker.format-version.*"} {
+						path := findOnlyFile(t, filepath.Join(moved, pattern))
+						metadata, err := readMetadata(vfs.Default, path)
+						require.NoError(t, errors.Join(err, os.Chtimes(path, time.Time{}, metadata.createdAt)))
+					}
+				}
+				time.Sleep(minRewriteDelay)
+				waitForFileClock(t)
+				prepare(t, original, moved)
+				requireCopyVerdict(t, moved, name != "run")
+			})
+		}
+	}
 }

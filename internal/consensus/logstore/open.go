@@ -50,9 +50,16 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 		return nil, replica.Disk{}, err
 	}
 	var times fileTimes
-	if marker.sequence == 0 {
+	if marker.sequence == 0 || marker.isNewCopy() {
 		times, err = readFileTimes(options.FileSystem, directory) // It precedes inspect, which may rebuild the log.
 		if err != nil {
+			return nil, replica.Disk{}, err
+		}
+	}
+	if marker == (markerContent{}) && !times.hasKeptTimes && times.hasStartedSinceCopy() {
+		// Inspecting truncates LOCK, which erases that evidence. Every log that has a state has synced write 1.
+		marker.sequence = 1
+		if err := storeMarker(directory, options, marker); err != nil {
 			return nil, replica.Disk{}, err
 		}
 	}
@@ -60,7 +67,10 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 	if err != nil {
 		return nil, replica.Disk{}, err
 	}
-	marker.isCopy = marker.isCopy || times.isCopy(disk.LastCommandAt)
+	if marker.isNewCopy() && times.hasEarlierReleaseWritten() && disk.State.Sequence > marker.sequence && isFullyProven(disk.State) {
+		marker.isCopy = false
+	}
+	marker.isCopy = marker.isCopy || (marker.sequence == 0 && times.isCopy(disk.LastCommandAt))
 	// The verdict is stored first, because the next WAL changes what the file times show.
 	openedMarker, err := openMarker(directory, options, marker)
 	if err != nil {
