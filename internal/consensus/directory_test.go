@@ -2,15 +2,18 @@ package consensus
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
+	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 )
 
 // readDataFiles returns the content of each WAL, table and checkpoint under directory.
@@ -79,4 +82,26 @@ func TestFailedCreateCanBeRepeated(t *testing.T) {
 	require.ErrorContains(t, Create(path, options), "is a directory")
 	require.NoError(t, os.Remove(recordPath))
 	require.NoError(t, Create(path, options))
+}
+
+type failingCloser struct{ io.Closer }
+
+func (f failingCloser) Close() error { return errors.Join(f.Closer.Close(), syscall.EIO) }
+
+func TestFailedRewriteSaysWhetherItMayHaveBeenStored(t *testing.T) {
+	t.Parallel()
+	path := newTestCluster(t, 3, nil).members[0].config.DataDirectory
+	for _, buildErr := range []error{ErrWorseLog, nil} {
+		err := rewriteDataDirectory(path, path, func(directory *dataDirectory) (*replica.Write, error) {
+			directory.lock = failingCloser{directory.lock}
+			write, err := replica.ForceQuorum(directory.disk, "forced", replica.NewID(1))
+			return write, errors.Join(err, buildErr)
+		})
+		require.ErrorIs(t, err, syscall.EIO)
+		require.Equal(t, buildErr == nil, errors.Is(err, errUnknownRewrite), err)
+	}
+	_, err := ForceQuorum(path, ForceOptions{ClusterID: "forced"})
+	require.ErrorContains(t, err, "must differ")
+	_, err = ForceQuorum(path, ForceOptions{ClusterID: "forced-again"})
+	require.NoError(t, err)
 }

@@ -72,6 +72,9 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 		}
 		return write, replica.CheckBestLog(directory.disk, reports, options.LostNames)
 	})
+	if errors.Is(err, errUnknownRewrite) {
+		err = fmt.Errorf("%w; repeat the command here with a new cluster ID, or never start a controller on %s if you force the quorum elsewhere", err, dataDirectoryPath)
+	}
 	return silentNames, err
 }
 

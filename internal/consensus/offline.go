@@ -21,6 +21,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
+// errUnknownRewrite marks a failure from the write of the log on. A write whose sync has failed may still be read back.
+var errUnknownRewrite = errors.New("the change may have been stored despite an error")
+
 // CreateOptions describes a new cluster. Every founding member must be created
 // with the same ClusterID, Members and checkpoint.
 type CreateOptions struct {
@@ -68,7 +71,7 @@ func Create(dataDirectoryPath string, options CreateOptions) error {
 	if self == nil {
 		return fmt.Errorf("name %q is not among the members", options.Name)
 	}
-	return rewriteDataDirectory(dataDirectoryPath, cmp.Or(options.RuntimeDirectory, dataDirectoryPath), func(directory *dataDirectory) (*replica.Write, error) {
+	err := rewriteDataDirectory(dataDirectoryPath, cmp.Or(options.RuntimeDirectory, dataDirectoryPath), func(directory *dataDirectory) (*replica.Write, error) {
 		if clusterID := directory.disk.State.ClusterId; clusterID != "" {
 			return nil, fmt.Errorf("data directory %s already belongs to cluster %q", dataDirectoryPath, clusterID)
 		}
@@ -80,6 +83,10 @@ func Create(dataDirectoryPath string, options CreateOptions) error {
 		state := replica.NewFoundingState(options.ClusterID, self, header.Index, replica.NewID(rand.Uint64()))
 		return &replica.Write{State: state, Membership: membership}, err
 	})
+	if errors.Is(err, errUnknownRewrite) {
+		return fmt.Errorf("%w; empty %s before you repeat the command", err, dataDirectoryPath)
+	}
+	return err
 }
 
 func validateClusterID(clusterID string) error {
@@ -100,18 +107,21 @@ func rewriteDataDirectory(path, recordDirectory string, buildWrite func(*dataDir
 	if err != nil {
 		return err
 	}
+	hasBegunWrite := false
 	defer func() {
 		if err != nil && directory.disk.State.Sequence == 0 { // A checkpoint without a log would count as damage.
 			err = errors.Join(err, directory.checkpoints.Prune(context.Background(), math.MaxUint64))
 		}
 		err = errors.Join(err, directory.close())
+		if err != nil && hasBegunWrite {
+			err = fmt.Errorf("%w: %w", errUnknownRewrite, err)
+		}
 	}()
 	write, err := buildWrite(directory)
 	if err != nil {
 		return err
 	}
-	// The record goes first, because it means nothing without the write. A failure
-	// of either then leaves the data directory as it was.
+	// The record goes first, because it means nothing without the write.
 	recordFile, _, err := logstore.OpenRecordFile(recordDirectory)
 	if err != nil {
 		return err
@@ -119,5 +129,6 @@ func rewriteDataDirectory(path, recordDirectory string, buildWrite func(*dataDir
 	if err := errors.Join(recordFile.Update(write.State), recordFile.Close()); err != nil {
 		return err
 	}
+	hasBegunWrite = true
 	return directory.log.Write(write)
 }
