@@ -8,4 +8,6 @@
 
 **Fix.** The test writes to 1.5 GiB of heap, and frees it, before it starts the cluster. It then passed 37 of 37 runs without a stall, three of them on 2 cores. Its command, timeouts and assertions are unchanged.
 
-**Limit.** The product is unchanged. On such a machine, a command near the size limit can still cause an election, as any stall of the leader does.
+**Limit.** The product is unchanged. On such a machine, a command near the size limit can still cause an election, as any stall of the leader does. The Raft loop copies the command into its entry. No fix was built: a copy in another goroutine cannot be preempted either, and the collector's wait for it stalls the whole process.
+
+`TestLargestCommandCausesNoElectionWithSlowFirstWritesToMemory` is expected to fail. In virtual time, it stalls the leader by 7 ns for each byte that its Raft loop allocates, which reproduces the 234 ms. A command of 1 MiB causes no election there.

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
@@ -41,5 +43,29 @@ func TestLogWithoutACommandIsToldApartWithoutDigests(t *testing.T) {
 		state.CheckpointTerm, state.CompactedTerm = state.Term, state.Term
 		holder.disk = holder.disk.withWrite(&Write{State: state})
 		checkReusedTermIsNoticed(t, s, holder)
+	})
+}
+
+// The leader stalls in proportion to the memory that its Raft loop allocates for a command.
+func TestLargestCommandCausesNoElectionWithSlowFirstWritesToMemory(t *testing.T) {
+	knownbug.ExpectFailure(t, "a command of 33554432 bytes caused an election", func(t *testing.T) {
+		const firstWriteTimePerByte = 7 * time.Nanosecond // 32 MiB take 235 ms.
+		for _, size := range []int{1 << 20, schema.MaxCommandSize} {
+			s := newSimulation(1, 3, 0)
+			s.startAll()
+			requireResumed(t, s, s.nodes[0])
+			s.runFor(5 * time.Second)
+			leader := s.findLeader()
+			term := leader.replica.term
+			proposal := &Proposal{Command: make([]byte, size), Finish: func([]byte, error) {}}
+
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			leader.runStep(func() { leader.replica.Propose(proposal) })
+			runtime.ReadMemStats(&after)
+			leader.pause(time.Duration(after.TotalAlloc-before.TotalAlloc) * firstWriteTimePerByte)
+			s.runFor(5 * time.Second)
+			require.Equal(t, term, s.findLeader().replica.term, "a command of %d bytes caused an election", size)
+		}
 	})
 }
