@@ -259,7 +259,9 @@ func TestLogThatWasMovedAndRunDuringADowngradeIsNoCopy(t *testing.T) {
 				t.Parallel()
 				original, moved := t.TempDir(), t.TempDir()
 				skipWithoutCreationTimes(t, original)
-				requireCopyVerdict(t, original, false)
+				store, _, err := openStore(t, vfs.Default, original)
+				require.NoError(t, err)
+				require.NoError(t, errors.Join(store.Write(buildWrite(0, 1, 1, 1)), store.Close()))
 				// The log is ahead of the marker, as in a copy of a running controller's directory.
 				runEarlierRelease(t, original, proven)
 				overwriteFiles(t, original, moved, "*", keepsTimes)
