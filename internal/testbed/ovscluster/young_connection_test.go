@@ -1,12 +1,16 @@
 package ovscluster
 
 import (
+	"encoding/hex"
 	"net"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -49,6 +53,7 @@ func testYoungConnectionsMigrate(t *testing.T) {
 
 	guest.port.Hypervisor, guest.port.MigrationTarget = "hv-1", ""
 	s.applyIntent(t, intenttest.Put(guest.port))
+	sendLateTransferPackets(t, s.hosts[1], abortedPairs[:])
 	for _, ends := range abortedPairs {
 		require.NoError(t, ends[0].(*net.TCPConn).SetLinger(0))
 		require.NoError(t, ends[0].Close())
@@ -60,4 +65,22 @@ func testYoungConnectionsMigrate(t *testing.T) {
 		}
 		require.ErrorIs(t, err, syscall.ECONNRESET)
 	}
+}
+
+// sendLateTransferPackets does what a cached flow of target does with a transfer packet from the second end of each of pairs.
+func sendLateTransferPackets(t *testing.T, target *ovstest.Host, pairs [][2]net.Conn) {
+	zone := regexp.MustCompile(`dport=8081\).*zone=(\d+)`).FindStringSubmatch(target.MustRun(t, "ovs-appctl dpctl/dump-conntrack"))
+	require.NotNil(t, zone, "the target has no entry with dport=8081")
+	var frames []string
+	for _, ends := range pairs {
+		source, destination := ends[1].LocalAddr().(*net.TCPAddr), ends[1].RemoteAddr().(*net.TCPAddr)
+		ethernet := &layers.Ethernet{SrcMAC: make([]byte, 6), DstMAC: make([]byte, 6), EthernetType: layers.EthernetTypeIPv4}
+		header := &layers.IPv4{Version: 4, TTL: 64, Protocol: layers.IPProtocolTCP, SrcIP: source.IP, DstIP: destination.IP}
+		segment := &layers.TCP{SrcPort: layers.TCPPort(source.Port), DstPort: layers.TCPPort(destination.Port), Seq: 1, Ack: 1, ACK: true, Window: 1<<16 - 1}
+		require.NoError(t, segment.SetNetworkLayerForChecksum(header))
+		buffer := gopacket.NewSerializeBuffer()
+		require.NoError(t, gopacket.SerializeLayers(buffer, gopacket.SerializeOptions{FixLengths: true, ComputeChecksums: true}, ethernet, header, segment))
+		frames = append(frames, hex.EncodeToString(buffer.Bytes()))
+	}
+	target.MustRun(t, "ovs-ofctl packet-out br-int none ct(zone=%s) %s", zone[1], strings.Join(frames, " "))
 }

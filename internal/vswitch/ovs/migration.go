@@ -152,6 +152,7 @@ type connectionTracker struct {
 // AcceptAnySequence implements responder.Datapath.
 func (t connectionTracker) AcceptAnySequence(zones []uint16) error {
 	if t.kind == kernelDatapath {
+		t.owner.lateRepairs.addZones(zones)
 		return runInSwitchNamespace(t.runDirectory, func() error { return conntrack.AcceptAnySequence(zones) })
 	}
 	return t.owner.sequenceCheck.disableCheck(t.datapath, zones)

@@ -89,6 +89,7 @@ type Switch struct {
 	// initialPorts is from readInitialPorts, until relocateConnections takes it.
 	initialPorts  atomic.Pointer[responder.Relocation]
 	sequenceCheck sequenceCheck
+	lateRepairs   lateRepairs
 
 	maintenance       maintenance
 	maintenanceSignal chan struct{}
@@ -181,6 +182,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.workers.Go(func() { s.guardMegaflows(lifetime) })
 	s.workers.Go(func() { s.respondContinuously(lifetime) })
 	s.workers.Go(func() { s.transferContinuously(lifetime) })
+	s.workers.Go(func() { s.repairLateTransfers(lifetime) })
 	s.workers.Go(func() { s.relocateContinuously(lifetime) })
 	select {
 	case <-s.invalidated: // The caller's first Synchronize covers it.

@@ -9,8 +9,9 @@ import (
 
 // Bits of a struct nf_ct_tcp_flags.
 const (
-	flagLiberal   = 0x08 // IP_CT_TCP_FLAG_BE_LIBERAL.
-	flagMaxACKSet = 0x20 // IP_CT_TCP_FLAG_MAXACK_SET.
+	flagWindowScale = 0x01 // IP_CT_TCP_FLAG_WINDOW_SCALE.
+	flagLiberal     = 0x08 // IP_CT_TCP_FLAG_BE_LIBERAL.
+	flagMaxACKSet   = 0x20 // IP_CT_TCP_FLAG_MAXACK_SET.
 )
 
 var flagAttributes = [...]uint16{nl.CTA_PROTOINFO_TCP_FLAGS_ORIGINAL, nl.CTA_PROTOINFO_TCP_FLAGS_REPLY}
@@ -20,18 +21,25 @@ var flagAttributes = [...]uint16{nl.CTA_PROTOINFO_TCP_FLAGS_ORIGINAL, nl.CTA_PRO
 //   - One that has seen only the copy of a SYN, and never the guest's answer, becomes established and liberal.
 //     A handshake that does continue here still passes, because an established entry ignores its segments.
 //   - All forget their highest acknowledgment. That of a transfer packet is arbitrary, and would make half of all resets invalid.
-func AcceptAnySequence(zones []uint16) error {
+func AcceptAnySequence(zones []uint16) error { return repairEntries(zones, true) }
+
+// ClearMaxACK is the second repair of AcceptAnySequence. It skips an entry with the window
+// scale option of a SYN: that has real sequence numbers, so a transfer packet is outside its window.
+func ClearMaxACK(zones []uint16) error { return repairEntries(zones, false) }
+
+func repairEntries(zones []uint16, includesHandshakes bool) error {
 	var updates [][]byte
 	err := scanTable(func(attributes []byte) {
 		if !slices.Contains(zones, uint16(readNumber(attributes, nl.CTA_ZONE, 2))) {
 			return
 		}
-		isHalfOpen, hasMaxACK := readTCPState(attributes) == nl.TCP_CONNTRACK_SYN_SENT, false
+		isHalfOpen, combinedFlags := includesHandshakes && readTCPState(attributes) == nl.TCP_CONNTRACK_SYN_SENT, byte(0)
 		for _, attributeType := range flagAttributes {
-			flags := findValue(findValue(findValue(attributes, nl.CTA_PROTOINFO), nl.CTA_PROTOINFO_TCP), attributeType)
-			hasMaxACK = hasMaxACK || len(flags) > 0 && flags[0]&flagMaxACKSet != 0
+			if flags := findValue(findValue(findValue(attributes, nl.CTA_PROTOINFO), nl.CTA_PROTOINFO_TCP), attributeType); len(flags) > 0 {
+				combinedFlags |= flags[0]
+			}
 		}
-		if isHalfOpen || hasMaxACK {
+		if isHalfOpen || combinedFlags&flagMaxACKSet != 0 && (includesHandshakes || combinedFlags&flagWindowScale == 0) {
 			_, parsed := parseEntry(attributes)
 			updates = append(updates, append(parsed.key, encodeTCPUpdate(isHalfOpen)...))
 		}
