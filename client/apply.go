@@ -67,7 +67,8 @@ func (c *Client) ApplyWithResponse(ctx context.Context, request *holdfastv1.Appl
 	}
 	state.attemptTimeout = c.pool.latency.getHedgeDelay() + state.sizeDelay
 	if c.disableHedging {
-		state.attemptTimeout = unhedgedAttemptTimeout + state.sizeDelay
+		state.uploadDelay = time.Duration(len(payload)) * uploadDelayPerByte
+		state.attemptTimeout = unhedgedAttemptTimeout + state.sizeDelay + state.uploadDelay
 	}
 	switch result := state.run(); {
 	case result != nil:

@@ -23,6 +23,8 @@ const (
 	delayPerOperation = 200 * time.Microsecond
 	// unhedgedAttemptTimeout ends an attempt when hedging is disabled.
 	unhedgedAttemptTimeout = 2 * time.Second
+	// uploadDelayPerByte extends it, for an upload at 100 kB/s. That extension doubles after each timeout.
+	uploadDelayPerByte = 10 * time.Microsecond
 
 	// All hedges spend the tokens of one bucket. Speculative ones may take only its
 	// first speculativeHedgeBurst, so that they cannot use up what a failover needs.
@@ -99,6 +101,7 @@ func (c *call) handleTimeout() time.Duration {
 	case c.client.disableHedging:
 		c.pending[0].target.demote(healthSilent)
 		c.pending[0].expire(fmt.Errorf("no response within %v", c.attemptTimeout))
+		c.attemptTimeout, c.uploadDelay = c.attemptTimeout+c.uploadDelay, 2*c.uploadDelay
 	default:
 		c.startHedge(c.selectHedgeTarget())
 	}

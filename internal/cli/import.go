@@ -73,7 +73,10 @@ into a file is no precondition.`,
 		progress := newProgressBar(o.command.ErrOrStderr(), len(content.Items))
 		result, err := o.importStages(units, *batchSize, progress)
 		_ = progress.Clear() // Progress output is best effort.
-		if err != nil {
+		if errors.Is(err, client.ErrOutcomeUnknown) {
+			return fmt.Errorf("%w\nimport stopped with at least %d of %d operations applied; on a slow link, raise --timeout or lower --batch-size",
+				err, result.OperationCount, len(content.Items))
+		} else if err != nil {
 			return fmt.Errorf("%w\nimport stopped with %d of %d operations applied", err, result.OperationCount, len(content.Items))
 		}
 		return o.finishWrite(result, wait, &holdfastv1.WaitForVersionRequest{AllHypervisors: true})
@@ -161,7 +164,7 @@ func checkValues(items []intentfile.Item) error {
 }
 
 // importStages stops at the first error, but lets the transactions in flight
-// finish, so that the returned operation count is exact.
+// finish, so that the returned operation count lacks only those with an unknown outcome.
 func (o *operator) importStages(stages [stageCount][]importUnit, batchSize int, progress *progressbar.ProgressBar) (result writeResult, err error) {
 	var mutex sync.Mutex
 	recordBatch := func(version uint64, operationCount int) {

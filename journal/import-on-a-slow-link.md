@@ -1,0 +1,13 @@
+# An import never completed on a slow link
+
+**Found by** an independent tester, a model.
+
+**Symptom.** At 4 Mbit/s, `import` of 8,000 ports (3.2 MB) sent 15 MB and exited with 5. Its count of applied operations was too low.
+
+**Cause.** Without hedging, the Go client ended each attempt after 2 s and 0.2 ms per operation, whatever its size, and uploaded it again with the same timeout. The count left out the batches with an unknown outcome.
+
+**Fix.** The timeout allows for an upload at 100 kB/s, and that part doubles after each timeout. The upload's progress is no usable signal, because the socket buffers a whole batch. After an unknown outcome the message says "at least", and names `--timeout` and `--batch-size`.
+
+**Cost.** A batch of 1 MiB waits 10 s longer for a controller that answers pings, is not suspected, and does not answer the call. Four batches must still cross the link within `--timeout`.
+
+**Test.** `TestUnhedgedAttemptHasTimeForItsUpload`. The tester's case now ends in 7 s, with 3.2 MB sent.
