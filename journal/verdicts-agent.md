@@ -28,7 +28,9 @@ A model checked each against the code.
 | An agent that restarted while a port was unbound lost its connections | Fixed | [restart-while-a-port-is-unbound.md](restart-while-a-port-is-unbound.md) |
 | One lost upcall kept an alarm | Fixed | [stuck-upcall-alarm.md](stuck-upcall-alarm.md) |
 | A raise cut off the floating IP of a migrating port | Fixed | [floating-ip-migration-at-the-raise.md](floating-ip-migration-at-the-raise.md) |
-| A reused interface name without an agent, fragments that survive a flush, and connections in a restart of `netdev` | Open | [switch-state-without-a-remedy.md](switch-state-without-a-remedy.md) |
+| Queued fragments followed a port whose put changed its tenant | Fixed at feature version 4 | [queued-fragment.md](queued-fragment.md) |
+| The same, if only its network is put | Open | `TestQueuedFragmentDoesNotFollowANetworkToAnotherTenant` |
+| A reused interface name without an agent, and connections in a restart of `netdev` | Open | [switch-state-without-a-remedy.md](switch-state-without-a-remedy.md) |
 | A new port without IPs inherited connections | Fixed | [transfer-to-a-port-without-ips.md](transfer-to-a-port-without-ips.md) |
 | A move loses the direction without the former agent, for a port without IPs, and for other protocols than TCP and UDP | Open | `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` shows the first. |
 | A migration duplicates packets | No broken promise | IP permits duplicates, and only that port's two interfaces get them. |

@@ -315,6 +315,7 @@ func (p *Port) addToIndexes(t *transaction, current *operation) *Error {
 	}
 	p.IsInProvider = network.Provider != nil && t.GetFeatureVersion() >= FeatureVersion4
 	groups, target := splitPortReferences(current.references)
+	t.renewSlots(p, current)
 	if err := t.bindPort(p, network, &current.references[portHypervisorPosition], target); err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@ type operation struct {
 	source     *holdfastv1.Resource
 	references []reference
 	retained   retainedKeys
+	// isRefresh means that the request does not name the resource, which keeps its version.
+	isRefresh bool
 	// Change.New has only the addresses and values of source until the references are resolved.
 	Change
 }

@@ -49,7 +49,7 @@ func (t *transaction) refreshResource(kind Kind, id string) *Error {
 	if err := t.chargeWork(2 * countWork(refresh.Old)); err != nil {
 		return err
 	}
-	refresh.source, refresh.retained.slot = refresh.Old.export(t.Snapshot), true
+	refresh.source, refresh.retained.slot, refresh.isRefresh = refresh.Old.export(t.Snapshot), true, true
 	refresh.listReferences(nil)
 	t.resolver.addOperation(refresh, true)
 	t.resolver.flush()

@@ -106,8 +106,9 @@ func (p *Speculation) Run(derive func([]Change) any) {
 	p.rejection = t.execute()
 	p.cost = t.getCost(p.rejection == nil)
 	// The ports of a hypervisor belong to any tenants, so such a transaction has no Footprint.
-	// A plan cannot allocate the two slots of a migrating port again.
-	if p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 && !slices.ContainsFunc(t.changes, Change.hasMigration) {
+	// A plan cannot allocate the two slots of a migrating port again, nor repeat renewSlots.
+	if p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 && !slices.ContainsFunc(t.changes, Change.hasMigration) &&
+		(t.GetFeatureVersion() < FeatureVersion4 || !slices.ContainsFunc(t.changes, Change.mayRenewSlot)) {
 		p.plan = newWritePlan(t, p.base)
 		if derive != nil && len(p.plan.createdPorts) < len(p.plan.changes)/4 {
 			p.plan.derived = derive(p.plan.changes)
@@ -198,6 +199,9 @@ func (p *Speculation) checkConcurrentChanges() {
 		}
 		if old, bound := change.findSlotChange(); old != nil || bound != nil {
 			p.changedHypervisors[getHypervisor(old)], p.changedHypervisors[getHypervisor(bound)] = true, true
+		}
+		if change.mayRenewSlot() {
+			p.changedHypervisors[change.Old.(*Port).Hypervisor] = true
 		}
 		for hypervisor := range change.scanMigrationHypervisors {
 			p.changedHypervisors[hypervisor] = true

@@ -1,16 +1,11 @@
 package ovscluster
 
 import (
-	"bytes"
-	"encoding/binary"
-	"net"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -31,47 +26,6 @@ func TestReusedInterfaceNameGetsNoPacketOfItsFormerPortWithoutAnAgent(t *testing
 		s.Agents[0].Kill()
 		s.hosts[0].MustRun(t, "ovs-vsctl --if-exists del-port %[1]s -- add-port br-int %[1]s -- set Interface %[1]s external_ids:iface-id=blue-port", former.device)
 		require.False(t, sender.canSendDatagram(t, sender.ip, former, deliveryTimeout), "the new interface has received for the former port")
-	})
-}
-
-// The fragment expires after 15 s, so a slow change hides the bug.
-func TestQueuedFragmentDoesNotFollowAPortToAnotherTenant(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "a datagram has a fragment of the former tenant", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		const fragmentSize, moreFragments = 800, 0x2000
-		s := newSite(t)
-		s.applyIntent(t, slices.Concat(newTenant("red"), newTenant("blue"))...)
-		red, blue := s.addMachine(t, 1, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "blue-1", "10.0.1.10", "blue-open")
-		guest := s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
-		red.waitForPing(t, guest)
-		// The senders' ports have no conntrack, which would hold the fragments back.
-		for _, sender := range []*machine{red, blue} {
-			sender.port.SecurityGroups, sender.port.PortSecurityDisabled = nil, true
-			s.applyIntent(t, intenttest.Put(sender.port))
-		}
-		sendFragment := func(sender *machine, offset uint16, payload []byte) {
-			header := slices.Concat([]byte{0x45, 0, 0, 0, 0, 1, 0, 0, 64, unix.IPPROTO_UDP, 0, 0}, sender.ip.AsSlice(), guest.ip.AsSlice())
-			binary.BigEndian.PutUint16(header[2:], 20+fragmentSize)
-			binary.BigEndian.PutUint16(header[6:], offset)
-			binary.BigEndian.PutUint16(header[10:], computeChecksum(header))
-			macs := make([]net.HardwareAddr, 2)
-			for index, end := range []*machine{guest, sender} {
-				macs[index], _ = net.ParseMAC(end.port.Mac) // getMAC has formatted it.
-			}
-			sender.sendRawFrames(t, "eth0", 1, func(int) []byte { return slices.Concat(macs[0], macs[1], []byte{8, 0}, header, payload) })
-		}
-		receiver := guest.openEndpoint(t, guest.ip, 5000)
-		sendFragment(red, fragmentSize/8, bytes.Repeat([]byte{'r'}, fragmentSize))
-		time.Sleep(silenceDuration)
-
-		guest.port.Network, guest.port.SecurityGroups = "blue-1", []string{"blue-open"}
-		s.applyIntent(t, intenttest.Put(guest.port))
-		first := make([]byte, fragmentSize)
-		binary.BigEndian.PutUint64(first, 5000<<48|5000<<32|2*fragmentSize<<16) // A UDP header without a checksum.
-		sendFragment(blue, moreFragments, first)
-		require.NoError(t, receiver.SetReadDeadline(time.Now().Add(4*silenceDuration)))
-		_, err := receiver.Read(make([]byte, 2*fragmentSize))
-		require.Error(t, err, "a datagram has a fragment of the former tenant")
 	})
 }
 

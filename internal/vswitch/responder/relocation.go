@@ -51,6 +51,7 @@ type portIdentity struct {
 // residentPort is a local port that does not migrate.
 type residentPort struct {
 	slot uint16
+	name entry.NameHash
 	// contacts has the tunnel IPs of other hypervisors of its routing domain.
 	contacts []entry.IP
 }
@@ -122,6 +123,10 @@ func (r *Relocation) ReadPorts() {
 		if migrating[identity] || local.ports[port.slot] != nil {
 			continue
 		}
+		// A port that stays with another identity, as after a change of its tenant, has ended its connections.
+		if _, hasReturned := residents[identity]; !hasReturned && local.hasPortName(port.name) {
+			continue
+		}
 		// The port can leave again before the connections of its earlier departure are installed.
 		if earlier := r.departures[identity]; earlier == nil {
 			r.departures[identity] = &departure{residentPort: port}
@@ -179,7 +184,7 @@ func (r *Relocation) readResidents(local *localView) (residents map[portIdentity
 		if port.isMigrating() {
 			migrating[identity] = true
 		} else if identity.Owner != 0 { // A port without IPs has no owner, and so cannot be told from a successor with its MAC.
-			residents[identity] = residentPort{port.slot, contacts[getDomain(port.network)]}
+			residents[identity] = residentPort{port.slot, port.name, contacts[getDomain(port.network)]}
 		}
 	}
 	return residents, migrating

@@ -74,6 +74,7 @@ func (h *relocationHost) setView(location entry.IP, owner entry.Owner) {
 	}
 	if h.tunnelIP == location {
 		for _, added := range []entry.Entry{
+			entry.PortName{Slot: h.slot, Name: entry.HashPortName("port")}.Encode(),
 			entry.PortMAC{Slot: h.slot, Network: 1, MAC: localMAC}.Encode(), entry.PortIP{Slot: h.slot, IP: localIP, MAC: localMAC}.Encode(),
 			entry.PortNetwork{Slot: h.slot, Network: 1, Tenant: 1}.Encode(), entry.PortZone{Slot: h.slot}.Encode(), entry.PortGroup{Slot: h.slot, Group: 1}.Encode(),
 		} {
@@ -177,6 +178,17 @@ func TestPortThatReturnsGetsItsConnectionsBack(t *testing.T) {
 		require.Empty(t, h.departures)
 		require.Equal(t, []uint16{2}, h.retained)
 	}
+}
+
+func TestPortThatRegainsItsTenantGetsNoConnectionBack(t *testing.T) {
+	hosts, now := newRelocationHosts(), time.Now()
+	h := hosts[formerHost]
+	for _, owner := range []entry.Owner{8, 7} {
+		h.slot++
+		h.setView(formerHost, owner)
+		runPasses(t, hosts, &now, 2*time.Second, nil)
+	}
+	require.Zero(t, h.installedCount)
 }
 
 func TestEachPassCompletesTheEntriesOfAReturnedPort(t *testing.T) {

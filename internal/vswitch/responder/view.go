@@ -23,6 +23,7 @@ func (l *localView) isProvider(network uint32) bool {
 
 type localPort struct {
 	slot    uint16
+	name    entry.NameHash
 	network uint32
 	// mac is the port's in the network, and interfaceMAC that of its guest. The latter is 0 without ips.
 	mac, interfaceMAC entry.MAC
@@ -62,6 +63,8 @@ func (r *Responder) buildLocalView() *localView {
 			getPort(record.PortMigration().Slot).migration = record.PortMigration()
 		case entry.KindFloatingIP:
 			local.floatingIPs = append(local.floatingIPs, record.FloatingIP())
+		case entry.KindPortName:
+			getPort(record.PortName().Slot).name = record.PortName().Name
 		case entry.KindPortMAC:
 			address := record.PortMAC()
 			port := getPort(address.Slot)
@@ -95,6 +98,16 @@ func (l *localView) findPort(network uint32, mac entry.MAC) *localPort {
 		}
 	}
 	return nil
+}
+
+// hasPortName reports false for the zero name, that of a port without an entry.PortName.
+func (l *localView) hasPortName(name entry.NameHash) bool {
+	for _, port := range l.ports {
+		if name != (entry.NameHash{}) && port.name == name {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *localPort) mayHoldAddress(ip entry.IP) bool {
