@@ -36,7 +36,9 @@ Zones are still flushed, to return their capacity and to cover feature version 1
 
 ## What remains, and why
 
-**The hash.** A wider owner fits neither a compact flow nor `ct_mark`; it would take `ct_label` and a further flow for every address, a third more on each switch. Choosing a value that differs from the former owner's would need a record of each deleted address. A counter for each network in place of the hash would repeat only after 65,534 ports there, but is new replicated and stored state for networks and ports; no code was tried. Including the MAC does not help, because the new owner chooses it. `TestOwnerWithTheFormerHashInheritsNoConnection` is expected to fail.
+**The hash.** A wider owner fits neither a compact flow nor `ct_mark`; it would take `ct_label` and a further flow for every address, a third more on each switch. Choosing a value that differs from the former owner's would need a record of each deleted address. A counter for each network in place of the hash would repeat only after 65,534 ports there, but is new replicated and stored state for networks and ports, and makes a collision certain for whoever creates that many. Including the MAC does not help, because the new owner chooses it.
+
+The wider owner was tried on the userspace datapath, by rewriting a live table with `ovs-ofctl`: 16 more bits for each address in `ct_label`, 64 more flows to compare them, nine changed static flows, and the address's neighbor flow. In 3 of 3 rounds a new owner with the same `ct_mark` could not reply, the same owner could, and a new exchange worked. That would make the chance one in 4 billion. It was not built: the values of an address's entry and of its compact flow have no free bits, and a migration's transfer packet carries only 32 in its destination MAC, so the formats of all three would change. `TestOwnerWithTheFormerHashInheritsNoConnection` is expected to fail.
 
 The other two remaining faults have one cause: each end of a connection decides alone who opened it.
 
