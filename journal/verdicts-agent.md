@@ -20,6 +20,8 @@ A model checked each against the code.
 | UDP that opened on a target was reversed if the source missed the start, or on `netdev` in an ordinary migration | Fixed | [restart-during-a-migration.md](restart-during-a-migration.md) |
 | It still can be on `netdev`, if the source's agent is late or the guest's interface stays up there | Open | `TestUDPThatOpensOnAMigrationTargetKeepsItsDirection` |
 | A target that got the migration late missed the connections | Fixed | [late-migration-target.md](late-migration-target.md) |
+| A port that began a migration right after a move got no connections | Fixed | [migration-after-a-move.md](migration-after-a-move.md) |
+| A migration that ends at once, or neither on its source nor on its target, loses them | Open | `TestDownloadSurvivesAMigrationThatEndsWithoutItsTarget` |
 | A move without `migration_target` lost the direction of connections | Fixed | [move-without-target.md](move-without-target.md) |
 | A late transfer replaced a live connection | Fixed | [late-transfer.md](late-transfer.md) |
 | Ports that moved together lost their connections | Fixed | [ports-that-move-together.md](ports-that-move-together.md) |

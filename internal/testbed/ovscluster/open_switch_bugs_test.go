@@ -44,6 +44,27 @@ func TestDownloadSurvivesARestartOfTheUserspaceDatapath(t *testing.T) {
 	})
 }
 
+// The source's agent takes the end of any migration for its success, and transfers nothing afterwards.
+func TestDownloadSurvivesAMigrationThatEndsWithoutItsTarget(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "the download has stalled", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		g := newMovingGuest(t)
+		// The guest then has nothing to retransmit, which would create an entry again.
+		require.True(t, canSend(g.serverEnd, g.downloadEnd, deliveryTimeout))
+		g.port.MigrationTarget = "hv-1"
+		g.site.applyIntent(t, intenttest.Put(g.port))
+		g.waitForTransfer(t)
+		// An agent that has not yet read the migration would see a move without one.
+		time.Sleep(4 * silenceDuration)
+		g.port.Hypervisor, g.port.MigrationTarget = "", ""
+		g.site.applyIntent(t, intenttest.Put(g.port))
+		g.port.Hypervisor = "hv-0"
+		g.site.applyIntent(t, intenttest.Put(g.port))
+		g.waitForPing(t, g.peer)
+		require.True(t, canSend(g.serverEnd, g.downloadEnd, 6*silenceDuration), "the download has stalled")
+	})
+}
+
 // The source has an inbound entry from the copy of a reply, and cannot tell it from one that is older than the migration.
 func TestUDPThatOpensOnAMigrationTargetKeepsItsDirection(t *testing.T) {
 	knownbug.ExpectFailure(t, "the deleted rule has not cut its connection", func(t *testing.T) {

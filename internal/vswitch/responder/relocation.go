@@ -73,11 +73,13 @@ type departure struct {
 type Relocation struct {
 	responder *Responder
 	zones     Zones
-	// The next four are from the last call of ReadPorts.
+	// The next five are from the last call of ReadPorts.
 	local     *localView
 	peers     []entry.Prefix
 	residents map[portIdentity]residentPort
 	migrating map[portIdentity]bool
+	// receivers has the slots of the residents and of the ports that migrate away, whose Transfer passes installed connections on.
+	receivers map[portIdentity]uint16
 
 	departures map[portIdentity]*departure
 	arrivals   map[portIdentity]arrival
@@ -108,12 +110,12 @@ func (r *Relocation) ReadPorts() {
 	r.filter = connectionFilter{} // Its table is large, and rarely needed.
 	local := r.responder.readLocalView()
 	if !local.host.HasServices { // The switch then passes no message, as after the hypervisor's deletion.
-		r.local, r.residents = local, nil
+		r.local, r.residents, r.receivers = local, nil, nil
 		clear(r.departures)
 		r.retainZones()
 		return
 	}
-	residents, migrating := r.readResidents(local)
+	residents, migrating, receivers := r.readResidents(local)
 	// The view can change between two reads, and a port that has just left would lose its owner and contacts.
 	if again := r.responder.buildLocalView(); !maps.EqualFunc(local.ports, again.ports, func(a, b *localPort) bool { return a.network == b.network && a.mac == b.mac }) {
 		return
@@ -134,19 +136,19 @@ func (r *Relocation) ReadPorts() {
 			r.departures[identity] = &departure{residentPort: port, listTime: earlier.listTime, batches: earlier.batches}
 		}
 	}
-	maps.DeleteFunc(r.departures, func(identity portIdentity, _ *departure) bool { return migrating[identity] })
-	for identity := range residents {
+	maps.DeleteFunc(r.departures, func(identity portIdentity, _ *departure) bool { return migrating[identity] && receivers[identity] == 0 })
+	for identity := range receivers {
 		if _, wasResident := r.residents[identity]; !wasResident && !r.migrating[identity] {
 			r.arrivals[identity] = arrival{}
 		}
 		delete(r.reports, identity)
 	}
-	r.local, r.peers, r.residents, r.migrating = local, r.readPeers(), residents, migrating
+	r.local, r.peers, r.residents, r.migrating, r.receivers = local, r.readPeers(), residents, migrating, receivers
 	r.retainZones()
 }
 
-// readResidents returns the local ports that do not migrate, and the others.
-func (r *Relocation) readResidents(local *localView) (residents map[portIdentity]residentPort, migrating map[portIdentity]bool) {
+// readResidents returns the local ports that do not migrate, the others, and the receivers among both.
+func (r *Relocation) readResidents(local *localView) (residents map[portIdentity]residentPort, migrating map[portIdentity]bool, receivers map[portIdentity]uint16) {
 	// A domain is the partition of a router, or of a network that has none.
 	routers, owners := map[uint32]entry.PartitionID{}, map[portIdentity]entry.Owner{}
 	for _, port := range local.ports {
@@ -178,16 +180,19 @@ func (r *Relocation) readResidents(local *localView) (residents map[portIdentity
 			}
 		}
 	})
-	residents, migrating = make(map[portIdentity]residentPort, len(local.ports)), map[portIdentity]bool{}
+	residents, migrating, receivers = make(map[portIdentity]residentPort, len(local.ports)), map[portIdentity]bool{}, make(map[portIdentity]uint16, len(local.ports))
 	for _, port := range local.ports {
 		identity := portIdentity{port.network, port.mac, owners[portIdentity{Network: port.network, MAC: port.mac}]}
+		if identity.Owner != 0 && !port.migration.IsArriving {
+			receivers[identity] = port.slot
+		}
 		if port.isMigrating() {
 			migrating[identity] = true
 		} else if identity.Owner != 0 { // A port without IPs has no owner, and so cannot be told from a successor with its MAC.
 			residents[identity] = residentPort{port.slot, port.name, contacts[getDomain(port.network)]}
 		}
 	}
-	return residents, migrating
+	return residents, migrating, receivers
 }
 
 func (r *Relocation) retainZones() {
@@ -208,13 +213,13 @@ func (r *Relocation) RunPass(now time.Time) (err error) {
 	err = errors.Join(r.acceptSequences(), r.reportArrivals(now), r.listDepartures(now))
 	sentCount, returnedCount := 0, 0
 	for identity, departed := range r.departures {
-		switch returned, hasReturned := r.residents[identity]; {
+		switch slot, hasReturned := r.receivers[identity]; {
 		case hasReturned && departed.isListed && len(departed.batches) > 0:
 			for index, connections := range departed.batches {
-				if returnedCount == maxReturnedBatchCount || !r.zones.IsZonePrepared(returned.slot) {
+				if returnedCount == maxReturnedBatchCount || !r.zones.IsZonePrepared(slot) {
 					break
 				}
-				err = errors.Join(err, r.installConnections(returned.slot, relocationMessage{portIdentity: identity, connections: connections}))
+				err = errors.Join(err, r.installConnections(slot, relocationMessage{portIdentity: identity, connections: connections}))
 				delete(departed.batches, index)
 				returnedCount++
 			}
@@ -327,14 +332,14 @@ func (r *Relocation) HandlePacket(packet Packet, now time.Time) error {
 		return nil
 	}
 	answer := relocationMessage{portIdentity: message.portIdentity, index: message.index, location: r.local.host.TunnelIP}
-	if port, isResident := r.residents[message.portIdentity]; !isResident {
+	if slot, isReceiver := r.receivers[message.portIdentity]; !isReceiver {
 		answer.index, answer.location = 0, r.findLocation(message.portIdentity)
 		if answer.location == 0 || answer.location == sender {
 			answer.location = r.reports[message.portIdentity].location
 		}
-	} else if !r.zones.IsZonePrepared(port.slot) {
+	} else if !r.zones.IsZonePrepared(slot) {
 		return nil
-	} else if err := r.installConnections(port.slot, message); err != nil {
+	} else if err := r.installConnections(slot, message); err != nil {
 		return err
 	}
 	if answer.location == 0 {

@@ -33,6 +33,8 @@ type relocationHost struct {
 	rules []entry.Rule
 	// peers is empty unless a test needs a rendezvous.
 	peers []entry.Prefix
+	// migration, unless it is zero, is that of the local port.
+	migration entry.PortMigration
 }
 
 func (h *relocationHost) SendPacket(_ uint32, actions []flow.Action, frame []byte) error {
@@ -79,6 +81,9 @@ func (h *relocationHost) setView(location entry.IP, owner entry.Owner) {
 			entry.PortNetwork{Slot: h.slot, Network: 1, Tenant: 1}.Encode(), entry.PortZone{Slot: h.slot}.Encode(), entry.PortGroup{Slot: h.slot, Group: 1}.Encode(),
 		} {
 			h.addRecord(entry.PartitionLocalPorts, added)
+		}
+		if h.migration.Slot != 0 {
+			h.addRecord(entry.PartitionServices, h.migration.Encode())
 		}
 		for _, rule := range h.rules {
 			h.addRecord(entry.PartitionRules, rule.Encode())
@@ -177,6 +182,22 @@ func TestPortThatReturnsGetsItsConnectionsBack(t *testing.T) {
 		require.Equal(t, movedConnectionCount, h.installedCount, "after %s", absence)
 		require.Empty(t, h.departures)
 		require.Equal(t, []uint16{2}, h.retained)
+	}
+}
+
+func TestPortThatMigratesOnGetsTheConnectionsOfItsMove(t *testing.T) {
+	for _, location := range []entry.IP{formerHost, newHost} {
+		for isArriving, expectedCount := range map[bool]int{false: movedConnectionCount, true: 0} {
+			hosts, now := newRelocationHosts(), time.Now()
+			hosts[formerHost].setView(newHost, 7)
+			runPasses(t, hosts, &now, time.Second, nil)
+			hosts[location].slot, hosts[location].migration = 2, entry.PortMigration{Slot: 2, Network: 1, MAC: localMAC, IsArriving: isArriving}
+			for _, h := range hosts {
+				h.setView(location, 7)
+			}
+			runPasses(t, hosts, &now, 20*time.Second, nil)
+			require.Equal(t, expectedCount, hosts[location].installedCount, "at tunnel IP %s, isArriving=%t", location, isArriving)
+		}
 	}
 }
 

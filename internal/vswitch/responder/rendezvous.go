@@ -68,7 +68,7 @@ func (r *Relocation) reportArrivals(now time.Time) (err error) {
 	maps.DeleteFunc(r.reports, func(_ portIdentity, report locationReport) bool { return now.After(report.expiry) })
 	sentCount := 0
 	for identity, arrived := range r.arrivals {
-		if _, isResident := r.residents[identity]; !isResident || arrived.sentCount == reportCount {
+		if _, isReceiver := r.receivers[identity]; !isReceiver || arrived.sentCount == reportCount {
 			delete(r.arrivals, identity)
 		} else if !now.Before(arrived.nextReport) && sentCount < maxSentBatchCount {
 			err = errors.Join(err, r.sendMessage(selectRendezvous(r.peers, identity), relocationMessage{portIdentity: identity, location: r.local.host.TunnelIP}))

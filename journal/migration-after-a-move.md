@@ -1,0 +1,15 @@
+# A port that migrated right after a move lost its connections
+
+**Found by** an independent tester, a model.
+
+**Symptom.** A port moved without a migration, or returned after being unbound, and got a `migration_target` in the same put or the next. Its download stalled.
+
+**Cause.** An agent installed the connections of a [move](move-without-target.md) only for a port that did not migrate, and discarded its own list for one that did.
+
+**Fix.** The source of a migration installs them too, and its next pass sends them to the target.
+
+**Test.** `TestPortThatMigratesOnGetsTheConnectionsOfItsMove`. The tester's three orders passed on the userspace datapath.
+
+**Cost.** None beyond that of a move.
+
+**Left open.** The same tester ended migrations with the port unbound, on a third hypervisor, and before the target's agent had them. A source transfers nothing once a migration has ended. It could treat every end as a move, but its view does not say how the migration ended, and by then its zone can have entries from copies, which [reverse connections](restart-during-a-migration.md) on the userspace datapath. That would put ordinary migrations at risk, so no code was tried. `TestDownloadSurvivesAMigrationThatEndsWithoutItsTarget` is an expected failure.
