@@ -24,7 +24,7 @@ func (t *transaction) claimPortMAC(port *Port, network *Network, current *operat
 	stated, getText := port.GetInterfaceMAC(), func() string { return current.source.GetPort().Mac }
 	port.MAC, port.InterfaceMAC = stated, 0
 	if port.IsInProvider && port.IsForeign() {
-		port.MAC, port.InterfaceMAC = entry.ComputeAlias(port.ID, port.IPs), stated
+		port.MAC, port.InterfaceMAC = selectAlias(port, current.Old), stated
 	}
 	if network.Provider != nil {
 		id := t.findStatedMACOwner(network.Number, stated, port.InterfaceMAC != 0)
@@ -39,12 +39,22 @@ func (t *transaction) claimPortMAC(port *Port, network *Network, current *operat
 	return t.claimMAC(field{name: "mac"}, getText, network, entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP}, port)
 }
 
+// selectAlias returns the alias of port, whose old form, which may be nil, is oldForm. It keeps one that assignAliases has substituted.
+func selectAlias(port *Port, oldForm Resource) entry.MAC {
+	alias := entry.ComputeAlias(port.ID, port.IPs)
+	if old, exists := oldForm.(*Port); exists && old.InterfaceMAC != 0 && old.Network == port.Network && entry.ComputeAlias(old.ID, old.IPs) == alias {
+		return old.MAC
+	}
+	return alias
+}
+
 // findStatedMACOwner returns the ID of a port with an alias that states mac, or with includesAll of any such port. It is "" if there is none.
 func (t *transaction) findStatedMACOwner(network uint32, mac entry.MAC, includesAll bool) string {
 	if id, found := t.tables[tableMACs].Get(newInterfaceMACKey(network, mac)); found {
 		return string(id)
 	}
-	if kind, id := t.GetMACOwner(network, mac); includesAll && kind == KindPort {
+	// An alias is not checked against the stated MACs of other foreign ports, so it must not conflict with them in this order either.
+	if kind, id := t.GetMACOwner(network, mac); includesAll && kind == KindPort && t.FindResource(KindPort, id).(*Port).InterfaceMAC == 0 {
 		return id
 	}
 	return ""
