@@ -757,8 +757,11 @@ type Settings struct {
 	IncarnationTag uint32 `protobuf:"varint,6,opt,name=incarnation_tag,json=incarnationTag,proto3" json:"incarnation_tag,omitempty"`
 	// Sorted.
 	MaintenanceHypervisors []string `protobuf:"bytes,7,rep,name=maintenance_hypervisors,json=maintenanceHypervisors,proto3" json:"maintenance_hypervisors,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The versions that the last restore has skipped: above the first and below the second. From feature version 4.
+	BackupVersion  uint64 `protobuf:"varint,8,opt,name=backup_version,json=backupVersion,proto3" json:"backup_version,omitempty"`
+	InitialVersion uint64 `protobuf:"varint,9,opt,name=initial_version,json=initialVersion,proto3" json:"initial_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -838,6 +841,20 @@ func (x *Settings) GetMaintenanceHypervisors() []string {
 		return x.MaintenanceHypervisors
 	}
 	return nil
+}
+
+func (x *Settings) GetBackupVersion() uint64 {
+	if x != nil {
+		return x.BackupVersion
+	}
+	return 0
+}
+
+func (x *Settings) GetInitialVersion() uint64 {
+	if x != nil {
+		return x.InitialVersion
+	}
+	return 0
 }
 
 type ControllerSettings struct {
@@ -1274,7 +1291,7 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\adrained\x18\x03 \x01(\bH\x01R\adrained\x88\x01\x01B\t\n" +
 	"\a_weightB\n" +
 	"\n" +
-	"\b_drained\"\xf9\x02\n" +
+	"\b_drained\"\xc9\x03\n" +
 	"\bSettings\x12H\n" +
 	"\vcontrollers\x18\x01 \x03(\v2&.holdfast.intent.v1.ControllerSettingsR\vcontrollers\x12-\n" +
 	"\x12revoked_identities\x18\x02 \x03(\tR\x11revokedIdentities\x12'\n" +
@@ -1282,7 +1299,9 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x06quotas\x18\x04 \x03(\v2 .holdfast.intent.v1.QuotaSettingR\x06quotas\x12/\n" +
 	"\x13incarnation_pending\x18\x05 \x01(\bR\x12incarnationPending\x12'\n" +
 	"\x0fincarnation_tag\x18\x06 \x01(\rR\x0eincarnationTag\x127\n" +
-	"\x17maintenance_hypervisors\x18\a \x03(\tR\x16maintenanceHypervisors\"Z\n" +
+	"\x17maintenance_hypervisors\x18\a \x03(\tR\x16maintenanceHypervisors\x12%\n" +
+	"\x0ebackup_version\x18\b \x01(\x04R\rbackupVersion\x12'\n" +
+	"\x0finitial_version\x18\t \x01(\x04R\x0einitialVersion\"Z\n" +
 	"\x12ControllerSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x18\n" +

@@ -283,6 +283,8 @@ func (m *Settings) CloneVT() *Settings {
 	r.FeatureVersion = m.FeatureVersion
 	r.IncarnationPending = m.IncarnationPending
 	r.IncarnationTag = m.IncarnationTag
+	r.BackupVersion = m.BackupVersion
+	r.InitialVersion = m.InitialVersion
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]*ControllerSettings, len(rhs))
 		for k, v := range rhs {
@@ -909,6 +911,12 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.BackupVersion != that.BackupVersion {
+		return false
+	}
+	if this.InitialVersion != that.InitialVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1716,6 +1724,16 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InitialVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialVersion))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.BackupVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupVersion))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.MaintenanceHypervisors) > 0 {
 		for iNdEx := len(m.MaintenanceHypervisors) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MaintenanceHypervisors[iNdEx])
@@ -2408,6 +2426,12 @@ func (m *Settings) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BackupVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupVersion))
+	}
+	if m.InitialVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InitialVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4206,6 +4230,44 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MaintenanceHypervisors = append(m.MaintenanceHypervisors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupVersion", wireType)
+			}
+			m.BackupVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialVersion", wireType)
+			}
+			m.InitialVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,17 @@ func (s *State) BeginIncarnation() {
 	s.current.settings.beginIncarnation()
 }
 
+// RecordSkippedVersions records that the log of a restored state continues at initialVersion.
+func (s *State) RecordSkippedVersions(initialVersion uint64) {
+	s.current.settings = s.current.settings.CloneVT()
+	s.current.settings.BackupVersion, s.current.settings.InitialVersion = s.GetVersion(), initialVersion
+}
+
+// IsSkippedVersion reports whether the last restore has skipped version, which can then only be one of a discarded log.
+func (s *Settings) IsSkippedVersion(version uint64) bool {
+	return s.GetBackupVersion() < version && version < s.GetInitialVersion()
+}
+
 func (s *Settings) beginIncarnation() {
 	s.FeatureVersion, s.IncarnationPending = max(s.FeatureVersion, FeatureVersion2), true
 }

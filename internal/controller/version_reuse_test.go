@@ -1,0 +1,120 @@
+package controller_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
+)
+
+// restoreAs replaces the disk of a cluster of one by the backup at path.
+func (f *fixture) restoreAs(path, clusterID string) {
+	controller := f.Controllers[0]
+	f.requireNoError(controller.WipeDisk())
+	flags := f.Topology.BuildInitArguments(0, controller.DataDirectory, controller.RuntimeDirectory)[2:]
+	f.requireNoError(f.runHoldfast(append([]string{"restore", path}, append(flags, "--cluster-id", clusterID)...)...))
+	f.startControllers(controller)
+	f.requireNoError(f.WaitUntilReady(f.ctx))
+}
+
+// writeLostVersions puts a network 20 times, and returns its last version.
+func (f *fixture) writeLostVersions() (version uint64) {
+	for range 20 {
+		version = f.apply(putNetwork("edited", "10.1.0.0/24"))
+	}
+	return version
+}
+
+// getFinalError repeats call while the cluster is unavailable, and returns its last result.
+func (f *fixture) getFinalError(call func() error) (err error) {
+	f.waitUntil(func() error {
+		err = call()
+		if code := connect.CodeOf(err); code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded {
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
+func (f *fixture) getWaitError(version uint64) error {
+	return f.getFinalError(func() error {
+		return getCallError(f, f.client.Intent().WaitForVersion, &holdfastv1.WaitForVersionRequest{Version: version})
+	})
+}
+
+// requireUnknownVersion writes as often as writeLostVersions and 20 times more, and requires that no request accepts lostVersion.
+func (f *fixture) requireUnknownVersion(lostVersion uint64) {
+	stale := putNetwork("edited", "10.1.0.0/24")
+	stale.ExpectedVersion = &lostVersion
+	for range 40 {
+		require.NotEqual(f.t, lostVersion, f.apply(putNetwork("edited", "10.2.0.0/24")), "a lost version is used again")
+	}
+	require.ErrorContains(f.t, f.getFinalError(func() error {
+		_, err := f.client.Apply(f.ctx, client.NewApplyRequest(stale))
+		return err
+	}), "expected_version")
+	require.ErrorIs(f.t, f.client.Watch(f.ctx, &holdfastv1.WatchRequest{FromVersion: &lostVersion}, func(*holdfastv1.WatchResponse) error {
+		return errors.New("a lost version is used again: the watch continues from it")
+	}), client.ErrCompacted)
+}
+
+func TestRestoreReusesNoVersion(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion4})
+	keptVersion := f.apply(putNetwork("kept", "10.0.0.0/24"))
+	path := f.saveBackup()
+	// The second restore discards the log of the first.
+	for _, clusterID := range []string{"first", "second"} {
+		lostVersion := f.writeLostVersions()
+		f.restoreAs(path, clusterID)
+		f.requireUnknownVersion(lostVersion)
+		// The second incarnation starts above or below the first.
+		require.Regexp(t, "is lost|expected 1 to the current version", fmt.Sprint(f.getWaitError(lostVersion)))
+		require.NoError(t, f.getWaitError(keptVersion))
+		unchanged := putNetwork("kept", "10.0.0.0/24")
+		unchanged.ExpectedVersion = &keptVersion
+		require.Less(t, f.apply(unchanged), uint64(1<<45))
+	}
+}
+
+func TestRestoreBelowFeatureVersion4ReusesNoVersion(t *testing.T) {
+	knownbug.ExpectFailure(t, "a lost version is used again", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion3})
+		path := f.saveBackup()
+		lostVersion := f.writeLostVersions()
+		f.restoreAs(path, "restored")
+		f.requireUnknownVersion(lostVersion)
+	})
+}
+
+func TestForcedQuorumReusesNoVersion(t *testing.T) {
+	knownbug.ExpectFailure(t, "a lost version is used again", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion4})
+		controller, oldDirectory := f.Controllers[0], filepath.Join(t.TempDir(), "old")
+		f.apply(putNetwork("kept", "10.0.0.0/24"))
+		controller.Kill()
+		f.requireNoError(os.CopyFS(oldDirectory, os.DirFS(controller.DataDirectory)))
+		f.startControllers(controller)
+		lostVersion := f.writeLostVersions()
+		f.requireNoError(controller.WipeDisk())
+		f.requireNoError(os.CopyFS(controller.DataDirectory, os.DirFS(oldDirectory)))
+		f.requireNoError(f.runHoldfast("controller", "force-quorum", "--data-directory", controller.DataDirectory, "--cluster-id", "forced", "--accept-data-loss"))
+		f.startControllers(controller)
+		f.requireNoError(f.WaitUntilReady(f.ctx))
+		f.requireUnknownVersion(lostVersion)
+	})
+}
