@@ -8,6 +8,6 @@
 
 **Open.** An earlier release can restore a backup from below feature version 4 on another founder, and the two would start at different indexes, so such a restore skips nothing. A forced quorum keeps its log, whose indexes are consecutive. Skipping there needs an offline replay into a new checkpoint, which was judged too large a change to the recovery path, and was not tried. In both cases a watch with `history_id` is still safe.
 
-**Tests.** `TestRestoreReusesNoVersion`. `TestRestoreBelowFeatureVersion4ReusesNoVersion` and `TestForcedQuorumReusesNoVersion` are expected to fail.
+**Tests.** `TestRestoreReusesNoVersion` and `TestRestoreOfAnEmptyBackupReusesNoVersion`. `TestRestoreBelowFeatureVersion4ReusesNoVersion` and `TestForcedQuorumReusesNoVersion` are expected to fail.
 
 **Cost.** Versions have 13 or more digits after a restore. The replicated settings have two more fields.

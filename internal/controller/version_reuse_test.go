@@ -89,14 +89,23 @@ func TestRestoreReusesNoVersion(t *testing.T) {
 	}
 }
 
+func TestRestoreOfAnEmptyBackupReusesNoVersion(t *testing.T) {
+	clustertest.RunInParallel(t)
+	requireRestoreReusesNoVersion(t, intent.FeatureVersion4)
+}
+
+func requireRestoreReusesNoVersion(t *testing.T, featureVersion uint32) {
+	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: featureVersion})
+	path := f.saveBackup()
+	lostVersion := f.writeLostVersions()
+	f.restoreAs(path, "restored")
+	f.requireUnknownVersion(lostVersion)
+}
+
 func TestRestoreBelowFeatureVersion4ReusesNoVersion(t *testing.T) {
 	knownbug.ExpectFailure(t, "a lost version is used again", func(t *testing.T) {
 		clustertest.RunInParallel(t)
-		f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion3})
-		path := f.saveBackup()
-		lostVersion := f.writeLostVersions()
-		f.restoreAs(path, "restored")
-		f.requireUnknownVersion(lostVersion)
+		requireRestoreReusesNoVersion(t, intent.FeatureVersion3)
 	})
 }
 

@@ -81,7 +81,8 @@ func (f *Feed) Append(version uint64, changes []intent.Change) {
 // Reset continues the feed at a state that it has not seen the changes to, such as that of a checkpoint.
 func (f *Feed) Reset(state *intent.Snapshot) {
 	entry := queuedEntry{version: state.GetVersion(), names: state.CopyNames()}
-	if state.HasHadResources() {
+	// The log that a restore has discarded may have had resources, even if the backup had none.
+	if state.HasHadResources() || state.GetSettings().GetInitialVersion() != 0 {
 		entry.oldestVersion = entry.version
 	}
 	f.enqueue(entry)
