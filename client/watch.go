@@ -118,7 +118,8 @@ func followStream[Response any](ctx context.Context, owner *pool, open streamOpe
 	// tried has the endpoints that have failed since the last response or pause.
 	var tried []*endpoint
 	var failure, handlerError error
-	lastResponse, pause := time.Now(), minimumProbeInterval
+	// outage is the duration of the rounds since the last response. Each counts for at most connectTimeout, because this process may have been paused.
+	outage, roundStart, pause := time.Duration(0), time.Now(), minimumProbeInterval
 	for ctx.Err() == nil && owner.ctx.Err() == nil {
 		// Watches avoid the leader, which has the most work.
 		target := owner.selectEndpoint(func(e *endpoint) bool {
@@ -141,8 +142,9 @@ func followStream[Response any](ctx context.Context, owner *pool, open streamOpe
 			if connect.CodeOf(failure) == connect.CodeOutOfRange {
 				return fmt.Errorf("%w: %w", ErrCompacted, failure)
 			}
+			outage, roundStart = outage+min(time.Since(roundStart), connectTimeout), time.Now()
 			// An endpoint that is still connecting may have a later release.
-			if connect.CodeOf(failure) == connect.CodeUnimplemented && !owner.hasCandidate(tried) || time.Since(lastResponse) > DefaultTimeout {
+			if connect.CodeOf(failure) == connect.CodeUnimplemented && !owner.hasCandidate(tried) || outage > DefaultTimeout {
 				return failure
 			}
 			_ = wait.Sleep(ctx, pause) // The loop checks ctx.
@@ -151,7 +153,7 @@ func followStream[Response any](ctx context.Context, owner *pool, open streamOpe
 		}
 		err := receiveStream(ctx, owner, target, open, func(response *Response) bool {
 			handlerError = handle(response)
-			tried, failure, lastResponse, pause = nil, nil, time.Now(), minimumProbeInterval
+			tried, failure, outage, roundStart, pause = nil, nil, 0, time.Now(), minimumProbeInterval
 			return handlerError == nil
 		})
 		switch code := connect.CodeOf(err); {
