@@ -58,6 +58,8 @@ func restoreOutcome(next connect.UnaryFunc) connect.UnaryFunc {
 
 // exchangeMaintenanceCall sends request with a fence that it has just read. Any result other than a refusal ends the call.
 func (a *attempt) exchangeMaintenanceCall(request *http.Request) attemptResult {
+	a.target.maintenanceCallCount.Add(1)
+	defer a.target.maintenanceCallCount.Add(-1)
 	ctx := request.Context()
 	// A controller that rejects this read gives the call its own error.
 	status, err := a.target.clusterStub.GetLocalStatus(ctx, connect.NewRequest(&holdfastv1.GetLocalStatusRequest{}))

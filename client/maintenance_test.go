@@ -5,12 +5,14 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // Revoke follows the controller's applyBehavior.
@@ -108,4 +110,22 @@ func TestMaintenanceCallIsUnavailableAfterAConnectionReset(t *testing.T) {
 			require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "%v", err)
 		}
 	}
+}
+
+func TestMaintenanceCallOutlastsTheRemovalOfItsController(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, 2)
+	apiClient := cluster.newUnaryClient(t, false)
+	_, err := apiClient.Apply(t.Context(), client.NewApplyRequest()) // The client then prefers the leader.
+	require.NoError(t, err)
+	removeLeader := func(status *holdfastv1.LocalStatus) { status.Members = status.Members[1:] }
+	cluster.setBehavior(func(ctx context.Context) error {
+		for _, controller := range cluster.controllers {
+			controller.editStatus.Store(&removeLeader)
+		}
+		return wait.Sleep(ctx, 1500*time.Millisecond) // It spans several probes.
+	})
+	_, err = apiClient.Cluster().Revoke(t.Context(), connect.NewRequest(&holdfastv1.RevokeRequest{}))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return apiClient.CountHealthyEndpoints() == 1 }, time.Minute, time.Millisecond)
 }
