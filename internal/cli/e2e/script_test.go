@@ -18,6 +18,7 @@ import (
 	_ "github.com/nalora-cloud/holdfast/internal/cli" // A change to the binary must invalidate cached test results.
 	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // stepTimeout allows for a machine that many test packages share.
@@ -60,6 +61,7 @@ type scriptCommand = func(script *testscript.TestScript, isNegated bool, argumen
 func (s *scriptState) getCommands() map[string]scriptCommand {
 	commands := map[string]scriptCommand{}
 	for name, run := range map[string]func(context.Context, *testscript.TestScript, []string){
+		"holdfast":           runHoldfast,
 		"expect_exit":        expectExit,
 		"wait_until":         waitUntil,
 		"start_cluster":      s.startCluster,
@@ -88,11 +90,34 @@ func parseInteger(script *testscript.TestScript, text string) int {
 	return number
 }
 
-// expectExit implements "expect_exit CODE PROGRAM ARGUMENT...", for a nonzero CODE.
-func expectExit(_ context.Context, script *testscript.TestScript, arguments []string) {
-	var exit *exec.ExitError
-	if err := script.Exec(arguments[1], arguments[2:]...); !errors.As(err, &exit) || exit.ExitCode() != parseInteger(script, arguments[0]) {
-		script.Fatalf("expected exit code %s, got error %v", arguments[0], err)
+// These match what a command rightly reports in place of a result while a process stalls, or during the failover that follows.
+// A script can expect the output of silencePattern together with a nonzero exit code.
+var (
+	stallPattern = regexp.MustCompile(`unavailable: refused: |the cluster has no quorum|http2: client connection lost|` +
+		`the call has taken effect in part|no agent confirms that the switch`)
+	silencePattern = regexp.MustCompile(`does not answer|no session with the agent|agents of unreachable controllers`)
+)
+
+// runHoldfast implements "holdfast ARGUMENT...", which is expect_exit with code 0.
+func runHoldfast(ctx context.Context, script *testscript.TestScript, arguments []string) {
+	expectExit(ctx, script, append([]string{"0", "holdfast"}, arguments...))
+}
+
+// expectExit implements "expect_exit CODE PROGRAM ARGUMENT...". It repeats the program while
+// its output shows a stall, unless CODE is that of an unavailable cluster or an unknown outcome.
+func expectExit(ctx context.Context, script *testscript.TestScript, arguments []string) {
+	expectedCode := parseInteger(script, arguments[0])
+	for {
+		err := script.Exec(arguments[1], arguments[2:]...)
+		output := script.ReadFile("stdout") + script.ReadFile("stderr")
+		if expectedCode != 4 && expectedCode != 5 && stallPattern.MatchString(output) || expectedCode == 0 && silencePattern.MatchString(output) {
+			script.Check(wait.Sleep(ctx, 100*time.Millisecond))
+			continue
+		}
+		if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() == expectedCode || err == nil && expectedCode == 0 {
+			return
+		}
+		script.Fatalf("expected exit code %d, got error %v", expectedCode, err)
 	}
 }
 
