@@ -40,6 +40,10 @@ replaced only by a complete backup. "-" writes to standard output.`,
 		}
 		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 			return newExitError(exitInvalid, "%s is not a regular file", path)
+		} else if err == nil {
+			if path, err = filepath.EvalSymlinks(path); err != nil { // The rename would replace a link, and not its target.
+				return err
+			}
 		}
 		file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600))
 		if err != nil {
@@ -56,8 +60,8 @@ replaced only by a complete backup. "-" writes to standard output.`,
 		if err := durable.SyncDirectory(vfs.Default, filepath.Dir(path)); err != nil {
 			return err
 		}
-		result.File = path
-		return o.printSummary(result, "saved version %d to %s (%d bytes)", result.Version, path, result.ByteCount)
+		result.File = arguments[0]
+		return o.printSummary(result, "saved version %d to %s (%d bytes)", result.Version, result.File, result.ByteCount)
 	})
 }
 

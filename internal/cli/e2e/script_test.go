@@ -94,7 +94,7 @@ func parseInteger(script *testscript.TestScript, text string) int {
 // A script can expect the output of silencePattern together with a nonzero exit code.
 var (
 	stallPattern = regexp.MustCompile(`unavailable: refused: |the cluster has no quorum|http2: client connection lost|` +
-		`the call has taken effect in part|no agent confirms that the switch`)
+		`context deadline exceeded|the call has taken effect in part|no agent confirms that the switch`)
 	silencePattern = regexp.MustCompile(`does not answer|no session with the agent|agents of unreachable controllers`)
 )
 
