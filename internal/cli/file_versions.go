@@ -176,6 +176,11 @@ func isSameResource(written, stored *holdfastv1.Resource) bool {
 	written.Version = stored.Version
 	if port := written.GetPort(); port != nil {
 		port.Mac = normalizeMAC(port.Mac)
+		isListed := map[string]bool{}
+		port.SecurityGroups = slices.DeleteFunc(port.SecurityGroups, func(group string) (isRepeated bool) {
+			isRepeated, isListed[group] = isListed[group], true
+			return isRepeated
+		})
 		for _, pair := range port.AllowedAddressPairs {
 			pair.Mac = normalizeMAC(pair.Mac)
 		}

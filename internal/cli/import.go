@@ -41,9 +41,10 @@ func newImportCommand() *cobra.Command {
 		Short: "Load intent of any size, in many transactions",
 		Long: `Load intent of any size. import checks the syntax and the values of every
 resource first, then sends transactions in dependency order. It is not atomic:
-a missing reference or an address conflict stops it and leaves the earlier
-transactions applied. Repeating an import is safe. The version that get writes
-into a file is no precondition.`,
+a rejected transaction, as for a missing reference, stops it and leaves the
+earlier ones applied. Use apply for resources that must change together, such as
+a network's tenant with its ports. Repeating an import is safe. The version that
+get writes into a file is no precondition.`,
 		Example: "  holdfast get all -o yaml > intent.yaml\n  holdfast import -f intent.yaml",
 		Args:    cobra.NoArgs,
 	}

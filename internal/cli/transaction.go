@@ -113,6 +113,10 @@ func newTransactionRequest(content intentfile.Content, options transactionOption
 	}
 	request := client.NewApplyRequest()
 	request.RequestId = cmp.Or(options.requestID, fromFile.GetRequestId())
+	if request.RequestId == "" {
+		// No earlier command has the generated ID, so the client dates each attempt. The reads before one can take minutes.
+		request.IssuedAt = nil
+	}
 	request.IssuedAt = cmp.Or(fromFile.GetIssuedAt(), request.IssuedAt)
 	request.DryRun = options.isDryRun || fromFile.GetDryRun()
 	return request, options.wait.validate()
