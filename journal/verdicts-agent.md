@@ -28,6 +28,7 @@ A model checked each against the code.
 | A port moved during its former agent's restart | Fixed | [move-during-agent-restart.md](move-during-agent-restart.md) |
 | A port that returned to its hypervisor lost its connections | Fixed | [returning-port.md](returning-port.md) |
 | An agent that restarted while a port was unbound lost its connections | Fixed | [restart-while-a-port-is-unbound.md](restart-while-a-port-is-unbound.md) |
+| A restarted `ovs-vswitchd` got flows with the former port numbers | Fixed | [renumbered-ports.md](renumbered-ports.md) |
 | One lost upcall kept an alarm | Fixed | [stuck-upcall-alarm.md](stuck-upcall-alarm.md) |
 | A raise cut off the floating IP of a migrating port | Fixed | [floating-ip-migration-at-the-raise.md](floating-ip-migration-at-the-raise.md) |
 | Queued fragments followed a port whose put changed its tenant | Fixed at feature version 4 | [queued-fragment.md](queued-fragment.md) |

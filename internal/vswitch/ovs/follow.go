@@ -76,13 +76,15 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 			return err
 		}
 	}
-	bindings, isComplete := getBindings(database.listInterfaces(bridge))
+	interfaces := database.listInterfaces(bridge)
+	bindings, isComplete := getBindings(interfaces)
 	if !isComplete {
 		return nil
 	}
 	if previous := s.bindings.Swap(&bindings); previous != nil && !maps.Equal(*previous, bindings) {
 		wait.Signal(s.invalidated)
 	}
+	s.boundNames.Store(new(collectBoundNames(interfaces)))
 	ready(nil)
 	return nil
 }
@@ -104,6 +106,9 @@ func (s *Switch) followSwitch(ctx context.Context, ready func(error)) error {
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
+	if err := s.checkPortNumbers(connection); err != nil {
+		return err
+	}
 	flowCount, err := connection.CountFlows()
 	if err != nil {
 		return err

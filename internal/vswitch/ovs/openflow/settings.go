@@ -1,5 +1,7 @@
 package openflow
 
+import "strings"
+
 const (
 	typeGetConfigRequest = 7
 	typeSetConfig        = 9
@@ -52,23 +54,45 @@ func (c *Connection) ListPortsWithLink() ([]uint32, error) {
 	return c.listPorts(func(_, state uint32) bool { return state&linkDown == 0 })
 }
 
+// MaxPortNameLength is where the switch truncates a port's name.
+const MaxPortNameLength = 15
+
+// ListPortNames returns the name of each port by its number.
+func (c *Connection) ListPortNames() (map[uint32]string, error) {
+	const nameOffset = 16 // Of struct ofp_port.
+	names := map[uint32]string{}
+	err := c.scanPorts(func(port []byte) {
+		names[wire.Uint32(port)], _, _ = strings.Cut(string(port[nameOffset:nameOffset+MaxPortNameLength]), "\x00")
+	})
+	return names, err
+}
+
 func (c *Connection) listPorts(isSelected func(config, state uint32) bool) (numbers []uint32, err error) {
-	const configOffset, stateOffset, minLength = 32, 36, 40 // Of struct ofp_port.
+	const configOffset, stateOffset = 32, 36 // Of struct ofp_port.
+	err = c.scanPorts(func(port []byte) {
+		if isSelected(wire.Uint32(port[configOffset:]), wire.Uint32(port[stateOffset:])) {
+			numbers = append(numbers, wire.Uint32(port))
+		}
+	})
+	return numbers, err
+}
+
+// scanPorts visits each struct ofp_port.
+func (c *Connection) scanPorts(visit func(port []byte)) error {
+	const minLength = 40
 	replies, err := c.call(typeMultipartRequest, newMultipartHeader(multipartPorts))
 	for _, body := range replies {
 		for len(body) > 0 {
 			if len(body) < minLength {
-				return nil, errTruncated
+				return errTruncated
 			}
 			length := int(wire.Uint16(body[4:]))
 			if length < minLength || length > len(body) {
-				return nil, errTruncated
+				return errTruncated
 			}
-			if isSelected(wire.Uint32(body[configOffset:]), wire.Uint32(body[stateOffset:])) {
-				numbers = append(numbers, wire.Uint32(body))
-			}
+			visit(body[:length])
 			body = body[length:]
 		}
 	}
-	return numbers, err
+	return err
 }

@@ -1,0 +1,81 @@
+package ovs_test
+
+import (
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// lockedWriter writes only while it holds mutex.
+type lockedWriter struct {
+	io.Writer
+	mutex *sync.Mutex
+}
+
+func (w lockedWriter) Write(data []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.Writer.Write(data)
+}
+
+// reopenBehindDatabaseProxy returns a mutex that stalls the messages of ovsdb-server to the Switch, and to no other client.
+func (f *fixture) reopenBehindDatabaseProxy() *sync.Mutex {
+	path, stall := filepath.Join(f.host.Directory, "db.sock"), new(sync.Mutex)
+	server, err := net.Dial("unix", path)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = server.Close() })
+	require.NoError(f.t, os.Rename(path, path+".real"))
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
+	require.NoError(f.t, err)
+	listener.SetUnlinkOnClose(false)
+	defer listener.Close()
+	go func() {
+		if client, err := listener.Accept(); err == nil {
+			defer client.Close()
+			// The copies end with the test.
+			go func() { _, _ = io.Copy(server, client) }()
+			_, _ = io.Copy(lockedWriter{client, stall}, server)
+		}
+	}()
+	f.reopenSwitch()
+	require.NoError(f.t, os.Rename(path+".real", path))
+	return stall
+}
+
+func TestRestartedSwitchAcceptsNoWriteWhileItsPortNumbersAreOutdated(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addInterface(4, "red", "up")
+	f.addInterface(5, "blue", "up")
+	f.host.MustRun(t, "ovs-vsctl add-port br-int longer-than-an-openflow-name -- set Interface longer-than-an-openflow-name type=dummy external_ids:iface-id=green")
+	stall := f.reopenBehindDatabaseProxy()
+	isConnected := func() bool {
+		_, err := f.Synchronize(newFence(1, 1), nil, vswitch.DryRun)
+		return err == nil
+	}
+	require.True(t, isConnected())
+
+	stall.Lock()
+	resume := sync.OnceFunc(stall.Unlock)
+	defer resume()
+	f.host.KillSwitch()
+	f.host.MustRun(t, "ovs-vsctl --no-wait set Interface vif4 ofport_request=5 -- set Interface vif5 ofport_request=4")
+	require.NoError(t, f.host.StartSwitch())
+	f.host.MustRun(t, "ovs-vsctl wait-until Interface vif5 ofport=4")
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		require.False(t, isConnected() && f.GetBindings()[entry.HashPortName("red")] == 4, "red's flows would apply to blue's interface")
+	}
+	resume()
+	ovstest.WaitUntil(t, "the switch is connected", isConnected)
+	require.EqualValues(t, 5, f.GetBindings()[entry.HashPortName("red")])
+}

@@ -1,0 +1,15 @@
+# A restarted `ovs-vswitchd` got flows with the former port numbers
+
+**Found by** an independent tester, a model. The previous release has the bug too.
+
+**Symptom.** An interface was added while `ovs-vswitchd` was down, and `ovsdb-server` stalled for 2 s during its start. The new VM received about 1,700 datagrams of another tenant, in 3 of 6 rounds.
+
+**Cause.** The new process often gives a new interface the number of an existing one, and renumbers that. The agent reinstalled its table as soon as it was connected, with the numbers that the database had reported last.
+
+**Fix.** The agent compares its bindings with the names in the switch's port descriptions, and does not use a new connection while a number has another name.
+
+**Test.** `TestRestartedSwitchAcceptsNoWriteWhileItsPortNumbersAreOutdated`.
+
+**Cost.** One request for each connection. After such a conflict the whole table stays empty for as long as the database stalls.
+
+**Limit.** By reading, a retry that compiled its table just before the new numbers arrived can still write it once; the next write corrects it. OpenFlow truncates names to 15 characters, so two names that differ only later are not told apart. Linux has no such device names.
