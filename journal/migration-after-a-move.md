@@ -8,7 +8,7 @@
 
 **Fix.** The source of a migration installs them too, and its next pass sends them to the target.
 
-**Test.** `TestPortThatMigratesOnGetsTheConnectionsOfItsMove`. The tester's three orders passed on the userspace datapath.
+**Test.** `TestPortThatMigratesOnGetsTheConnectionsOfItsMove`. The tester's three orders passed on the userspace datapath. With 3,000 connections and a migration of 5 s that began 0.5 s after a return, 98 of 100 sampled ones continued, instead of 8: those that are not yet installed when the migration ends can still be late or lost.
 
 **Cost.** None beyond that of a move.
 

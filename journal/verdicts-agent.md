@@ -29,6 +29,8 @@ A model checked each against the code.
 | A port that returned to its hypervisor lost its connections | Fixed | [returning-port.md](returning-port.md) |
 | An agent that restarted while a port was unbound lost its connections | Fixed | [restart-while-a-port-is-unbound.md](restart-while-a-port-is-unbound.md) |
 | A restarted `ovs-vswitchd` got flows with the former port numbers | Fixed | [renumbered-ports.md](renumbered-ports.md) |
+| A port moved while `ovs-vswitchd` restarted | Fixed | [move-during-switch-restart.md](move-during-switch-restart.md) |
+| A returned port lost a new owner's connections in its next move | Fixed | [merged-connection-of-a-new-owner.md](merged-connection-of-a-new-owner.md) |
 | One lost upcall kept an alarm | Fixed | [stuck-upcall-alarm.md](stuck-upcall-alarm.md) |
 | A raise cut off the floating IP of a migrating port | Fixed | [floating-ip-migration-at-the-raise.md](floating-ip-migration-at-the-raise.md) |
 | Queued fragments followed a port whose put changed its tenant | Fixed at feature version 4 | [queued-fragment.md](queued-fragment.md) |

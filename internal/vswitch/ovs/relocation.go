@@ -47,7 +47,6 @@ func (s *Switch) relocateConnections(ctx context.Context) {
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
 	zones := connectionTracker{s.getDatapath(), s}
-	defer zones.RetainZones(nil)
 	relocation, ticks := responder.NewRelocation(connection, zones, s.readView), time.Tick(responder.RelocationInterval)
 	if initial := s.initialPorts.Swap(nil); initial != nil {
 		relocation.InheritPorts(initial)
@@ -75,6 +74,8 @@ func (s *Switch) relocateConnections(ctx context.Context) {
 		}
 		select {
 		case <-connection.Done():
+			// The kernel keeps its entries while ovs-vswitchd restarts, and a port can leave meanwhile. Its zone stays retained.
+			s.initialPorts.Store(relocation)
 			return
 		case <-s.portSignal:
 			nextRead = time.Time{}
@@ -82,6 +83,7 @@ func (s *Switch) relocateConnections(ctx context.Context) {
 		case <-ticks:
 		}
 	}
+	zones.RetainZones(nil)
 }
 
 func (s *Switch) getDeparturesPath() string {

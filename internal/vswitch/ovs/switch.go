@@ -88,7 +88,7 @@ type Switch struct {
 	retainedZones atomic.Pointer[[]uint16]
 	// stationarySlots is for the next responder.Transfer.
 	stationarySlots atomic.Pointer[stationarySlots]
-	// initialPorts is from readInitialPorts, until relocateConnections takes it.
+	// initialPorts is from readInitialPorts or the previous connection, until relocateConnections takes it.
 	initialPorts  atomic.Pointer[responder.Relocation]
 	sequenceCheck sequenceCheck
 	lateRepairs   lateRepairs

@@ -3,6 +3,7 @@ package responder
 import (
 	"errors"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -99,7 +100,7 @@ func NewRelocation(target Switch, zones Zones, readView vswitch.ViewReader) *Rel
 	}
 }
 
-// InheritPorts makes the ports of earlier, which has only read them, the origin of the first call of ReadPorts.
+// InheritPorts makes the ports of earlier, which is no longer used, the origin of the first call of ReadPorts.
 func (r *Relocation) InheritPorts(earlier *Relocation) {
 	r.residents, r.migrating = earlier.residents, earlier.migrating
 }
@@ -275,14 +276,15 @@ func (r *Relocation) listDepartures(now time.Time) (err error) {
 }
 
 // mergeConnections prefers an entry of earlier, because one of later may have taken its first sender for the opener.
+// It keeps both if their owners differ, and the receiver drops the obsolete one.
 func mergeConnections(earlier, later []vswitch.TrackedConnection) []vswitch.TrackedConnection {
 	isKnown := map[vswitch.Connection]bool{}
 	for _, c := range earlier {
-		isKnown[vswitch.Connection{Protocol: c.Protocol, Source: c.Source, Destination: c.Destination}] = true
-		isKnown[vswitch.Connection{Protocol: c.Protocol, Source: c.Destination, Destination: c.Source}] = true
+		isKnown[c.Connection] = true
+		isKnown[vswitch.Connection{Protocol: c.Protocol, Source: c.Destination, Destination: c.Source, Mark: bits.RotateLeft32(c.Mark, 16)}] = true
 	}
 	for _, c := range later {
-		if !isKnown[vswitch.Connection{Protocol: c.Protocol, Source: c.Source, Destination: c.Destination}] {
+		if !isKnown[c.Connection] {
 			earlier = append(earlier, c)
 		}
 	}

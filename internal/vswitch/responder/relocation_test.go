@@ -242,6 +242,15 @@ func TestPortThatReturnsTwiceGetsItsConnectionsBack(t *testing.T) {
 	}
 }
 
+func TestMergeKeepsTheConnectionOfANewOwner(t *testing.T) {
+	earlier := newRelocationHosts()[formerHost].connections[:1:1]
+	reversed, recreated := earlier[0], earlier[0]
+	reversed.Source, reversed.Destination, reversed.Mark = earlier[0].Destination, earlier[0].Source, 7
+	recreated.Mark++
+	require.Equal(t, earlier, mergeConnections(earlier, []vswitch.TrackedConnection{earlier[0], reversed}))
+	require.Equal(t, append(earlier, recreated), mergeConnections(earlier, []vswitch.TrackedConnection{recreated}))
+}
+
 func TestUnansweredInboundConnectionIsNotInstalled(t *testing.T) {
 	h := newRelocationHosts()[formerHost]
 	h.addRecord(entry.PartitionRules, entry.Rule{}.Encode())
