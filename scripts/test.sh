@@ -58,24 +58,25 @@ run_main_stages() {
   run_race_stage "the computations" "${computation_race_packages[@]}"
   wait
 
+  # The other stages measure real time. They leave most cores idle, because a virtual machine's host can take half of them.
   # Dozens of clusters in one process stall it for longer than a leader's quorum check.
-  local socket_flags=(-parallel $((core_count >= 8 ? core_count / 4 : 2)))
-  start_in_background run_stage "the socket tests" "${socket_flags[@]}" "${socket_packages[@]}"
+  local socket_flags=(-p $(((core_count + 7) / 8)) -parallel $((core_count >= 16 ? core_count / 8 : 2)))
   start_in_background run_race_stage "the socket tests with virtual time" -cpu 1 "${socket_virtual_time_packages[@]}"
+  run_stage "the socket tests" "${socket_flags[@]}" "${socket_packages[@]}"
   run_race_stage "the socket tests" "${socket_flags[@]}" "${socket_race_packages[@]}"
   wait
 
   go build -buildvcs=false -o "$work_directory/holdfast" ./cmd/holdfast
   start_in_background run_race_stage "the clusters" ./internal/testbed/racetest
-  # Most of these wait for a slot, which must not keep the others from starting. On a small machine, a QEMU guest needs all cores.
-  local parallel_count=$((core_count >= 8 ? 2 * core_count : 1))
-  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" -parallel $parallel_count "${cluster_packages[@]}"
+  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" -parallel $(((core_count + 3) / 4)) "${cluster_packages[@]}"
   wait
 
-  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests of deadlines" -parallel $parallel_count "${deadline_packages[@]}"
+  # The test process relays its cluster's links and is its client. A second run in it would stall both.
+  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests of deadlines" -parallel 1 "${deadline_packages[@]}"
 
   # Beside loaded clusters, an emulated guest can need more than the client's 2 s for a TLS handshake.
-  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests with guests" -parallel $parallel_count "${guest_packages[@]}"
+  # Most of these wait for a slot, which must not keep the others from starting. On a small machine, a guest needs all cores.
+  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests with guests" -parallel $((core_count >= 8 ? 2 * core_count : 1)) "${guest_packages[@]}"
 }
 
 # In Go 1.26, all timers of a synctest bubble share one context of the race detector,

@@ -7,8 +7,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/slot"
 )
 
-// coresPerSlot covers the 3.4 cores that a small loaded cluster uses, also while a host takes a third of them.
-const coresPerSlot = 5
+// coresPerSlot covers the 3.4 cores that a small loaded cluster uses, also while a host takes two thirds of them.
+const coresPerSlot = 10
 
 var slotDirectory string
 
