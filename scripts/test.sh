@@ -71,8 +71,7 @@ run_main_stages() {
   HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" -parallel $(((core_count + 3) / 4)) "${cluster_packages[@]}"
   wait
 
-  # The test process relays its cluster's links and is its client. A second run in it would stall both.
-  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests of deadlines" -parallel 1 "${deadline_packages[@]}"
+  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests of deadlines" -parallel $((core_count >= 20 ? 2 : 1)) "${deadline_packages[@]}"
 
   # Beside loaded clusters, an emulated guest can need more than the client's 2 s for a TLS handshake.
   # Most of these wait for a slot, which must not keep the others from starting. On a small machine, a guest needs all cores.

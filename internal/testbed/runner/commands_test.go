@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -105,9 +106,9 @@ func TestSeparateRoles(t *testing.T) {
 		t.Cleanup(started.Kill)
 		return started
 	}
-	faulty := startRole("controller", 0, "--create")
-	for index := 1; index < 4; index++ {
-		startRole("controller", index, "--create")
+	var controllers []*process.Process
+	for index := range 4 {
+		controllers = append(controllers, startRole("controller", index, "--create"))
 	}
 	startRole("fleet", 0)
 	startRole("fleet", 1)
@@ -120,27 +121,35 @@ func TestSeparateRoles(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The driver prints one such line every 5 s of load.
-	loadLineCount := 0
+	loadLineCount, faultyIndex := 0, 0
 	for lines := bufio.NewScanner(progress); lines.Scan(); {
 		t.Log(lines.Text())
-		if !strings.Contains(lines.Text(), "outstanding=") {
+		_, countsText, isLoadLine := strings.Cut(lines.Text(), "agents_per_controller=")
+		if !isLoadLine {
 			continue
 		}
 		switch loadLineCount++; loadLineCount {
 		case 1:
-			faulty.Kill()
+			// After a stall a voter can be without agents, and its loss would move none.
+			voterCounts := make([]int, 3)
+			if _, err := fmt.Sscanf(countsText, `"[%d %d %d`, &voterCounts[0], &voterCounts[1], &voterCounts[2]); err != nil {
+				t.Fatal(err)
+			}
+			faultyIndex = slices.Index(voterCounts, slices.Max(voterCounts))
+			controllers[faultyIndex].Kill()
 		case 2:
-			startRole("controller", 0)
+			startRole("controller", faultyIndex)
 		}
 	}
 	var result report.Report
 	if err := errors.Join(driver.Wait(), json.Unmarshal(reportJSON.Bytes(), &result)); err != nil {
 		t.Fatalf("bench: %v; violations: %v", err, result.Violations)
 	}
+	faulty := fmt.Sprint("controller-", faultyIndex)
 	if !slices.ContainsFunc(result.Faults, func(detected report.Fault) bool {
-		return detected.Action == fault.Unreachable && slices.Contains(detected.Targets, "controller-0") && detected.AgentsMoved > 0 && detected.EndMs < result.DurationMs
+		return detected.Action == fault.Unreachable && slices.Contains(detected.Targets, faulty) && detected.AgentsMoved > 0 && detected.EndMs < result.DurationMs
 	}) {
-		t.Errorf("detected %+v, expected controller-0 to be unreachable, lose its agents and return", result.Faults)
+		t.Errorf("detected %+v, expected %s to be unreachable, lose its agents and return", result.Faults, faulty)
 	}
 	if result.ClockUncertaintyMs <= 0 || result.SwitchCount != 100 {
 		t.Errorf("clock uncertainty %v ms and %d switches, expected above 0 and 100", result.ClockUncertaintyMs, result.SwitchCount)

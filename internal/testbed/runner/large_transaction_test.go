@@ -40,7 +40,7 @@ func hasPendingUpload(ctx context.Context, controller *cluster.Controller) bool 
 
 // waitForUpload returns when target has a whole upload and not its commit.
 func (u *uploadTrigger) waitForUpload(ctx context.Context, target *cluster.Controller) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	for ctx.Err() == nil {
 		if hasPendingUpload(ctx, target) {
@@ -55,8 +55,9 @@ func (u *uploadTrigger) waitForUpload(ctx context.Context, target *cluster.Contr
 // finds any part of one that arrives early or twice, and any slot that a speculation got wrong.
 func TestLargeTransactionsWithAFaultBetweenUploadAndCommit(t *testing.T) {
 	clustertest.RunInParallel(t)
+	// A poll can miss an upload. Five more large transactions follow the last fault's, so that it can wait for another.
 	generated := workload.Generate(workload.Options{
-		Profile: getSmallProfile(t), Seed: 3, Duration: 25 * time.Second, Fairness: true, BulkLoad: workload.BulkTransaction,
+		Profile: getSmallProfile(t), Seed: 3, Duration: 50 * time.Second, Fairness: true, BulkLoad: workload.BulkTransaction,
 	})
 	faults := []workload.Fault{
 		{Action: workload.ActionKill, Target: workload.TargetLeader},
@@ -71,9 +72,10 @@ func TestLargeTransactionsWithAFaultBetweenUploadAndCommit(t *testing.T) {
 			change.At = change.At * 2 / 5
 		}
 	}
+	generated.Changes = slices.DeleteFunc(generated.Changes, func(change workload.Change) bool { return change.At >= 25*time.Second })
 	slices.SortStableFunc(generated.Changes, func(a, b workload.Change) int { return cmp.Compare(a.At, b.At) })
 	for _, change := range generated.Changes {
-		if change.Bulk {
+		if change.Bulk && len(generated.Faults) < len(faults) {
 			planned := faults[len(generated.Faults)]
 			planned.At, planned.Duration = change.At, time.Second
 			generated.Faults = append(generated.Faults, planned)
@@ -82,8 +84,12 @@ func TestLargeTransactionsWithAFaultBetweenUploadAndCommit(t *testing.T) {
 	var trigger uploadTrigger
 	result := runAndCheck(t, runner.Options{Replay: generated, Hooks: runner.Hooks{BeforeFault: trigger.waitForUpload}})
 
-	if result.ChangesAcknowledged != len(generated.Changes) || len(result.Faults) != len(faults) {
-		t.Errorf("%d changes acknowledged and %d faults, expected %d and %d", result.ChangesAcknowledged, len(result.Faults), len(generated.Changes), len(faults))
+	faultCount := 0
+	for _, reported := range result.Faults {
+		faultCount += len(reported.Targets) // The report joins faults that start together.
+	}
+	if result.ChangesAcknowledged != len(generated.Changes) || faultCount != len(faults) {
+		t.Errorf("%d changes acknowledged and %d faults, expected %d and %d", result.ChangesAcknowledged, faultCount, len(generated.Changes), len(faults))
 	}
 	if hitCount := int(trigger.hitCount.Load()); hitCount != len(faults) {
 		t.Errorf("%d faults were between an upload and its commit, expected %d", hitCount, len(faults))

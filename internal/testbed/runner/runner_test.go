@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +30,8 @@ func getSmallProfile(t *testing.T) workload.Profile {
 	return profile
 }
 
-// runAndCheck runs the benchmark and fails the test on any broken promise.
+// runAndCheck runs the benchmark and fails the test on any broken promise. The test process then
+// sends the load and relays the links, so only one test may use it: a second run would stall the first.
 func runAndCheck(t *testing.T, options runner.Options) *report.Report {
 	t.Helper()
 	options.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
@@ -52,9 +52,15 @@ func runOnUnderlay(t *testing.T, flags ...string) *report.Report {
 	if err := underlay.CheckAvailable(); err != nil && os.Getenv("CI") != "true" {
 		t.Skip(err)
 	}
+	return runCommandAndCheck(t, append([]string{"--underlay"}, flags...)...)
+}
+
+// runCommandAndCheck is runAndCheck with a process of its own for the driver.
+func runCommandAndCheck(t *testing.T, flags ...string) *report.Report {
+	t.Helper()
 	directory := t.TempDir()
 	t.Cleanup(func() { clustertest.PrintLogsOnFailure(t, directory) })
-	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), append([]string{"bench", "--underlay", "--output", "json", "--keep-directory", directory}, flags...)...)
+	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), append([]string{"bench", "--output", "json", "--keep-directory", directory}, flags...)...)
 	command.Stderr = t.Output()
 	output, runErr := command.Output()
 	result := new(report.Report)
@@ -90,15 +96,15 @@ func TestScenarios(t *testing.T) {
 		}
 		t.Run(tested.Name, func(t *testing.T) {
 			clustertest.RunInParallel(t)
-			options := runner.Options{Profile: getSmallProfile(t), Scenario: tested, Seed: 1, Duration: 8 * time.Second}
+			flags := []string{"--profile", "small", "--scenario", tested.Name, "--seed", "1", "--duration", "8s"}
 			if strings.HasPrefix(tested.Name, "site-") {
-				options.Local.NonVoterCount = 2
+				flags = append(flags, "--non-voters", "2")
 			}
 			var result *report.Report
 			if tested.NeedsUnderlay || tested.PrefersUnderlay && underlay.CheckAvailable() == nil {
-				result = runOnUnderlay(t, "--scenario", tested.Name, "--duration", "8s", "--non-voters", strconv.Itoa(options.Local.NonVoterCount))
+				result = runOnUnderlay(t, flags...)
 			} else {
-				result = runAndCheck(t, options)
+				result = runCommandAndCheck(t, flags...)
 			}
 
 			if isLoaded := result.ChangesAcknowledged > 0 && result.SwitchWrites > 0; isLoaded == tested.Idle {
@@ -169,11 +175,7 @@ func TestReplayWithEveryAction(t *testing.T) {
 	if err := generated.WriteDirectory(directory); err != nil {
 		t.Fatal(err)
 	}
-	replayed, err := workload.ReadDirectory(directory)
-	if err != nil {
-		t.Fatal(err)
-	}
-	result := runAndCheck(t, runner.Options{Replay: replayed})
+	result := runCommandAndCheck(t, "--workload-directory", directory, "--seed", "0")
 
 	if result.ChangesAcknowledged != len(generated.Changes) {
 		t.Errorf("%d changes acknowledged, expected %d", result.ChangesAcknowledged, len(generated.Changes))
