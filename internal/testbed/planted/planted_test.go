@@ -59,7 +59,6 @@ func TestEachDefectIsCaught(t *testing.T) {
 		planted.ApplyBeforeEnd:          {checker.KindWrongTable},
 		planted.LaggingReplica:          {checker.KindStaleSnapshot, checker.KindFenceRegression},
 		planted.NoFencing:               {checker.KindSupersededEpoch, checker.KindFenceRegression},
-		planted.StaleList:               {checker.KindNoMajority},
 		planted.PrematureWait:           {checker.KindPrematureWait},
 		planted.AcknowledgeBeforeCommit: {checker.KindNoMajority, checker.KindLostChange},
 	} {
@@ -92,6 +91,7 @@ func TestEachDefectOfAScenarioIsCaught(t *testing.T) {
 	}{
 		planted.SlowRestart: {"power-loss", checker.KindUnavailable},
 		planted.SlowRefusal: {"majority-partition", checker.KindNotRefused},
+		planted.StaleList:   {"majority-loss", checker.KindNoMajority},
 	} {
 		t.Run(string(defect), func(t *testing.T) {
 			clustertest.RunInParallel(t)
