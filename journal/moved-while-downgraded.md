@@ -20,6 +20,7 @@
 | `LOCK` was truncated after the copy, and the newest WAL was created after that | A plain copy, also of a running controller |
 | The change time of `LOCK` equals its modification time | A second pass that keeps the times |
 | The marker was not rewritten | A second pass that does not |
+| Pebble has one `OPTIONS-*` file | An [incremental pass](incremental-copy.md) that skips the marker |
 | That WAL has a write, and the log is ahead of the marker | A copy that was only opened |
 | The state is proven, with no previous ID | A copy that was still waiting for a leader |
 

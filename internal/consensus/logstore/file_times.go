@@ -27,6 +27,8 @@ type fileTimes struct {
 	syncMarker  fileMetadata
 	// These are Pebble's empty files. It truncates LOCK at each start, and never writes to its format marker.
 	lock, formatMarker fileMetadata
+	// optionsFileCount exceeds 1 in a copy that was updated. Each start replaces Pebble's OPTIONS file by one with another name.
+	optionsFileCount int
 }
 
 func readFileTimes(fileSystem vfs.FS, directory string) (times fileTimes, err error) {
@@ -54,6 +56,8 @@ func readFileTimes(fileSystem vfs.FS, directory string) (times fileTimes, err er
 			times.formatMarker = metadata
 		} else if name == MarkerFileName {
 			times.syncMarker = metadata
+		} else if strings.HasPrefix(name, "OPTIONS-") {
+			times.optionsFileCount++
 		}
 	}
 	if lastWALName == "" {
@@ -70,6 +74,9 @@ func readFileTimes(fileSystem vfs.FS, directory string) (times fileTimes, err er
 // isCopy reports whether the files are younger than their content. lastCommandAt is zero if the log has no command.
 // A copy either keeps a modification time from before its creation, or has only files that were created after every command.
 func (t fileTimes) isCopy(lastCommandAt time.Time) bool {
+	if t.optionsFileCount > 1 {
+		return true // Its older files hide the times of the update.
+	}
 	if t.hasKeptTimes {
 		return t.lastWAL.modifiedAt.Before(t.lastWAL.createdAt) // Otherwise a controller has run since the copy.
 	}
@@ -79,7 +86,12 @@ func (t fileTimes) isCopy(lastCommandAt time.Time) bool {
 // hasStartedSinceCopy reports whether a controller has locked these files and then created a WAL.
 // A second copy over the first one also truncates LOCK, but the format marker too.
 func (t fileTimes) hasStartedSinceCopy() bool {
-	return isRewritten(t.lock) && !isRewritten(t.formatMarker) && !t.lastWAL.createdAt.Before(t.lock.modifiedAt)
+	return isRewritten(t.lock) && !isRewritten(t.formatMarker) && t.hasFilesOfOneStart()
+}
+
+// hasFilesOfOneStart reports whether the newest WAL was created after the truncation of LOCK, and an earlier start's files are gone.
+func (t fileTimes) hasFilesOfOneStart() bool {
+	return !t.lastWAL.createdAt.Before(t.lock.modifiedAt) && t.optionsFileCount == 1
 }
 
 func isRewritten(file fileMetadata) bool {
@@ -91,5 +103,5 @@ func isRewritten(file fileMetadata) bool {
 func (t fileTimes) hasEarlierReleaseWritten() bool {
 	isLockTruncated := t.lock.changedAt.Equal(t.lock.modifiedAt) &&
 		(t.formatMarker.modifiedAt.Before(t.formatMarker.createdAt) || t.hasStartedSinceCopy())
-	return isLockTruncated && !t.lastWAL.createdAt.Before(t.lock.modifiedAt) && t.lastWALSize > maxEmptyWALSize && !isRewritten(t.syncMarker)
+	return isLockTruncated && t.hasFilesOfOneStart() && t.lastWALSize > maxEmptyWALSize && !isRewritten(t.syncMarker)
 }

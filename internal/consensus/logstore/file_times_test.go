@@ -127,6 +127,12 @@ func TestCopyOfALogWithoutAMarkerIsRecognized(t *testing.T) {
 			}
 			return destination
 		}, true},
+		"updated": {func(t *testing.T, directory string) string {
+			destination := copyAndWait(t, directory)
+			writeWithoutMarker(t, directory, 2)
+			copyChangedFiles(t, directory, destination)
+			return destination
+		}, true},
 		"moved_and_used_since": {func(t *testing.T, directory string) string {
 			replaceFiles(t, filepath.Join(directory, "*"))
 			writeWithoutMarker(t, directory, 2)
@@ -230,6 +236,13 @@ func overwriteFiles(t *testing.T, source, destination, pattern string, keepsTime
 	}
 }
 
+// copyChangedFiles is cp -ru after a restart of source: it skips the sync marker and the format marker, and deletes nothing.
+func copyChangedFiles(t *testing.T, source, destination string) {
+	for _, pattern := range []string{"LOCK", "MANIFEST-*", "OPTIONS-*", "marker.manifest.*", "*.sst", "*.log"} {
+		overwriteFiles(t, source, destination, pattern, false)
+	}
+}
+
 func TestLogThatWasMovedAndRunDuringADowngradeIsNoCopy(t *testing.T) {
 	t.Parallel()
 	const proven, unverified = schema.Condition_CONDITION_PROVEN, schema.Condition_CONDITION_UNVERIFIED
@@ -253,6 +266,10 @@ func TestLogThatWasMovedAndRunDuringADowngradeIsNoCopy(t *testing.T) {
 				for _, pattern := range []string{MarkerFileName, "LOCK", "MANIFEST-*", "marker.manifest.*", "*.sst", "*.log"} {
 					overwriteFiles(t, original, moved, pattern, keepsTimes)
 				}
+			},
+			"updated": func(t *testing.T, original, moved string) {
+				runEarlierRelease(t, original, proven)
+				copyChangedFiles(t, original, moved)
 			},
 		} {
 			t.Run(fmt.Sprintf("%s,keeps_times=%t", name, keepsTimes), func(t *testing.T) {
