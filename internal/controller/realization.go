@@ -56,8 +56,8 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	if request.Version == 0 || request.Version > snapshot.GetVersion() {
 		return nil, newError(connect.CodeInvalidArgument, "version is %d, expected 1 to the current version %d", request.Version, snapshot.GetVersion())
 	}
-	if settings := snapshot.GetSettings(); settings.IsSkippedVersion(request.Version) {
-		return nil, newError(connect.CodeOutOfRange, "version %d is lost: the cluster has been restored since from a backup of version %d", request.Version, settings.BackupVersion)
+	if skipped := snapshot.GetSettings().FindSkippedVersions(request.Version); skipped != nil {
+		return nil, newError(connect.CodeOutOfRange, "version %d is lost: the cluster has been restored since from a backup of version %d", request.Version, skipped.BackupVersion)
 	}
 	if err := s.limits.waitGate.EnterUntilResponse(ctx); err != nil {
 		return nil, err

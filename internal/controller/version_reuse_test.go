@@ -89,6 +89,28 @@ func TestRestoreReusesNoVersion(t *testing.T) {
 	}
 }
 
+func TestWaitRefusesAVersionThatAnEarlierRestoreHasLost(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion4})
+	var keptVersions, lostVersions []uint64
+	for _, clusterID := range []string{"first", "second"} {
+		keptVersions = append(keptVersions, f.apply(putNetwork("kept", "10.0.0.0/24")))
+		path := f.saveBackup()
+		lostVersions = append(lostVersions, f.writeLostVersions())
+		f.restoreAs(path, clusterID)
+	}
+	service := f.dial(f.Controllers[0]) // f.client would refuse a wait by itself until it has noticed the restore.
+	getWaitError := func(version uint64) error {
+		return f.getFinalError(func() error {
+			return getCallError(f, service.WaitForVersion, &holdfastv1.WaitForVersionRequest{Version: version})
+		})
+	}
+	for index := range keptVersions {
+		require.NoError(t, getWaitError(keptVersions[index]))
+		require.ErrorContains(t, getWaitError(lostVersions[index]), "is lost")
+	}
+}
+
 func TestRestoreOfAnEmptyBackupReusesNoVersion(t *testing.T) {
 	clustertest.RunInParallel(t)
 	requireRestoreReusesNoVersion(t, intent.FeatureVersion4)

@@ -757,11 +757,10 @@ type Settings struct {
 	IncarnationTag uint32 `protobuf:"varint,6,opt,name=incarnation_tag,json=incarnationTag,proto3" json:"incarnation_tag,omitempty"`
 	// Sorted.
 	MaintenanceHypervisors []string `protobuf:"bytes,7,rep,name=maintenance_hypervisors,json=maintenanceHypervisors,proto3" json:"maintenance_hypervisors,omitempty"`
-	// The versions that the last restore has skipped: above the first and below the second. From feature version 4.
-	BackupVersion  uint64 `protobuf:"varint,8,opt,name=backup_version,json=backupVersion,proto3" json:"backup_version,omitempty"`
-	InitialVersion uint64 `protobuf:"varint,9,opt,name=initial_version,json=initialVersion,proto3" json:"initial_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// One for each restore from feature version 4, oldest first.
+	SkippedVersions []*SkippedVersions `protobuf:"bytes,10,rep,name=skipped_versions,json=skippedVersions,proto3" json:"skipped_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -843,14 +842,60 @@ func (x *Settings) GetMaintenanceHypervisors() []string {
 	return nil
 }
 
-func (x *Settings) GetBackupVersion() uint64 {
+func (x *Settings) GetSkippedVersions() []*SkippedVersions {
+	if x != nil {
+		return x.SkippedVersions
+	}
+	return nil
+}
+
+// SkippedVersions are those above backup_version and below initial_version.
+type SkippedVersions struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	BackupVersion  uint64                 `protobuf:"varint,1,opt,name=backup_version,json=backupVersion,proto3" json:"backup_version,omitempty"`
+	InitialVersion uint64                 `protobuf:"varint,2,opt,name=initial_version,json=initialVersion,proto3" json:"initial_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SkippedVersions) Reset() {
+	*x = SkippedVersions{}
+	mi := &file_internal_intent_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedVersions) ProtoMessage() {}
+
+func (x *SkippedVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_intent_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedVersions.ProtoReflect.Descriptor instead.
+func (*SkippedVersions) Descriptor() ([]byte, []int) {
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SkippedVersions) GetBackupVersion() uint64 {
 	if x != nil {
 		return x.BackupVersion
 	}
 	return 0
 }
 
-func (x *Settings) GetInitialVersion() uint64 {
+func (x *SkippedVersions) GetInitialVersion() uint64 {
 	if x != nil {
 		return x.InitialVersion
 	}
@@ -869,7 +914,7 @@ type ControllerSettings struct {
 
 func (x *ControllerSettings) Reset() {
 	*x = ControllerSettings{}
-	mi := &file_internal_intent_command_proto_msgTypes[9]
+	mi := &file_internal_intent_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +926,7 @@ func (x *ControllerSettings) String() string {
 func (*ControllerSettings) ProtoMessage() {}
 
 func (x *ControllerSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[9]
+	mi := &file_internal_intent_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +939,7 @@ func (x *ControllerSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerSettings.ProtoReflect.Descriptor instead.
 func (*ControllerSettings) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControllerSettings) GetName() string {
@@ -932,7 +977,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_intent_command_proto_msgTypes[10]
+	mi := &file_internal_intent_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +989,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[10]
+	mi := &file_internal_intent_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1002,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetVersion() uint64 {
@@ -998,7 +1043,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_internal_intent_command_proto_msgTypes[11]
+	mi := &file_internal_intent_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1055,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[11]
+	mi := &file_internal_intent_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1068,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Error) GetCode() Code {
@@ -1093,7 +1138,7 @@ type CheckpointHeader struct {
 
 func (x *CheckpointHeader) Reset() {
 	*x = CheckpointHeader{}
-	mi := &file_internal_intent_command_proto_msgTypes[12]
+	mi := &file_internal_intent_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1150,7 @@ func (x *CheckpointHeader) String() string {
 func (*CheckpointHeader) ProtoMessage() {}
 
 func (x *CheckpointHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[12]
+	mi := &file_internal_intent_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1163,7 @@ func (x *CheckpointHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointHeader.ProtoReflect.Descriptor instead.
 func (*CheckpointHeader) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckpointHeader) GetVersion() uint64 {
@@ -1183,7 +1228,7 @@ type EvictedRange struct {
 
 func (x *EvictedRange) Reset() {
 	*x = EvictedRange{}
-	mi := &file_internal_intent_command_proto_msgTypes[13]
+	mi := &file_internal_intent_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1240,7 @@ func (x *EvictedRange) String() string {
 func (*EvictedRange) ProtoMessage() {}
 
 func (x *EvictedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[13]
+	mi := &file_internal_intent_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1253,7 @@ func (x *EvictedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictedRange.ProtoReflect.Descriptor instead.
 func (*EvictedRange) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EvictedRange) GetFirst() int64 {
@@ -1291,7 +1336,7 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\adrained\x18\x03 \x01(\bH\x01R\adrained\x88\x01\x01B\t\n" +
 	"\a_weightB\n" +
 	"\n" +
-	"\b_drained\"\xc9\x03\n" +
+	"\b_drained\"\xd5\x03\n" +
 	"\bSettings\x12H\n" +
 	"\vcontrollers\x18\x01 \x03(\v2&.holdfast.intent.v1.ControllerSettingsR\vcontrollers\x12-\n" +
 	"\x12revoked_identities\x18\x02 \x03(\tR\x11revokedIdentities\x12'\n" +
@@ -1299,9 +1344,13 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x06quotas\x18\x04 \x03(\v2 .holdfast.intent.v1.QuotaSettingR\x06quotas\x12/\n" +
 	"\x13incarnation_pending\x18\x05 \x01(\bR\x12incarnationPending\x12'\n" +
 	"\x0fincarnation_tag\x18\x06 \x01(\rR\x0eincarnationTag\x127\n" +
-	"\x17maintenance_hypervisors\x18\a \x03(\tR\x16maintenanceHypervisors\x12%\n" +
-	"\x0ebackup_version\x18\b \x01(\x04R\rbackupVersion\x12'\n" +
-	"\x0finitial_version\x18\t \x01(\x04R\x0einitialVersion\"Z\n" +
+	"\x17maintenance_hypervisors\x18\a \x03(\tR\x16maintenanceHypervisors\x12N\n" +
+	"\x10skipped_versions\x18\n" +
+	" \x03(\v2#.holdfast.intent.v1.SkippedVersionsR\x0fskippedVersionsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"a\n" +
+	"\x0fSkippedVersions\x12%\n" +
+	"\x0ebackup_version\x18\x01 \x01(\x04R\rbackupVersion\x12'\n" +
+	"\x0finitial_version\x18\x02 \x01(\x04R\x0einitialVersion\"Z\n" +
 	"\x12ControllerSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x18\n" +
@@ -1356,7 +1405,7 @@ func file_internal_intent_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_intent_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_intent_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_intent_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_intent_command_proto_goTypes = []any{
 	(Code)(0),                     // 0: holdfast.intent.v1.Code
 	(*Command)(nil),               // 1: holdfast.intent.v1.Command
@@ -1368,36 +1417,38 @@ var file_internal_intent_command_proto_goTypes = []any{
 	(*QuotaSetting)(nil),          // 7: holdfast.intent.v1.QuotaSetting
 	(*ControllerChange)(nil),      // 8: holdfast.intent.v1.ControllerChange
 	(*Settings)(nil),              // 9: holdfast.intent.v1.Settings
-	(*ControllerSettings)(nil),    // 10: holdfast.intent.v1.ControllerSettings
-	(*Result)(nil),                // 11: holdfast.intent.v1.Result
-	(*Error)(nil),                 // 12: holdfast.intent.v1.Error
-	(*CheckpointHeader)(nil),      // 13: holdfast.intent.v1.CheckpointHeader
-	(*EvictedRange)(nil),          // 14: holdfast.intent.v1.EvictedRange
-	(*v1.ApplyRequest)(nil),       // 15: holdfast.v1.ApplyRequest
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*SkippedVersions)(nil),       // 10: holdfast.intent.v1.SkippedVersions
+	(*ControllerSettings)(nil),    // 11: holdfast.intent.v1.ControllerSettings
+	(*Result)(nil),                // 12: holdfast.intent.v1.Result
+	(*Error)(nil),                 // 13: holdfast.intent.v1.Error
+	(*CheckpointHeader)(nil),      // 14: holdfast.intent.v1.CheckpointHeader
+	(*EvictedRange)(nil),          // 15: holdfast.intent.v1.EvictedRange
+	(*v1.ApplyRequest)(nil),       // 16: holdfast.v1.ApplyRequest
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 }
 var file_internal_intent_command_proto_depIdxs = []int32{
-	15, // 0: holdfast.intent.v1.Command.transaction:type_name -> holdfast.v1.ApplyRequest
+	16, // 0: holdfast.intent.v1.Command.transaction:type_name -> holdfast.v1.ApplyRequest
 	4,  // 1: holdfast.intent.v1.Command.acquire_batch:type_name -> holdfast.intent.v1.AcquireBatch
 	6,  // 2: holdfast.intent.v1.Command.settings_change:type_name -> holdfast.intent.v1.SettingsChange
 	2,  // 3: holdfast.intent.v1.Command.upload_slice:type_name -> holdfast.intent.v1.UploadSlice
 	3,  // 4: holdfast.intent.v1.Command.commit_upload:type_name -> holdfast.intent.v1.CommitUpload
-	12, // 5: holdfast.intent.v1.CommitUpload.rejection:type_name -> holdfast.intent.v1.Error
+	13, // 5: holdfast.intent.v1.CommitUpload.rejection:type_name -> holdfast.intent.v1.Error
 	5,  // 6: holdfast.intent.v1.AcquireBatch.acquires:type_name -> holdfast.intent.v1.Acquire
-	16, // 7: holdfast.intent.v1.SettingsChange.issued_at:type_name -> google.protobuf.Timestamp
+	17, // 7: holdfast.intent.v1.SettingsChange.issued_at:type_name -> google.protobuf.Timestamp
 	8,  // 8: holdfast.intent.v1.SettingsChange.controllers:type_name -> holdfast.intent.v1.ControllerChange
 	7,  // 9: holdfast.intent.v1.SettingsChange.quota:type_name -> holdfast.intent.v1.QuotaSetting
-	10, // 10: holdfast.intent.v1.Settings.controllers:type_name -> holdfast.intent.v1.ControllerSettings
+	11, // 10: holdfast.intent.v1.Settings.controllers:type_name -> holdfast.intent.v1.ControllerSettings
 	7,  // 11: holdfast.intent.v1.Settings.quotas:type_name -> holdfast.intent.v1.QuotaSetting
-	12, // 12: holdfast.intent.v1.Result.error:type_name -> holdfast.intent.v1.Error
-	0,  // 13: holdfast.intent.v1.Error.code:type_name -> holdfast.intent.v1.Code
-	9,  // 14: holdfast.intent.v1.CheckpointHeader.settings:type_name -> holdfast.intent.v1.Settings
-	14, // 15: holdfast.intent.v1.CheckpointHeader.evicted_ranges:type_name -> holdfast.intent.v1.EvictedRange
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 12: holdfast.intent.v1.Settings.skipped_versions:type_name -> holdfast.intent.v1.SkippedVersions
+	13, // 13: holdfast.intent.v1.Result.error:type_name -> holdfast.intent.v1.Error
+	0,  // 14: holdfast.intent.v1.Error.code:type_name -> holdfast.intent.v1.Code
+	9,  // 15: holdfast.intent.v1.CheckpointHeader.settings:type_name -> holdfast.intent.v1.Settings
+	15, // 16: holdfast.intent.v1.CheckpointHeader.evicted_ranges:type_name -> holdfast.intent.v1.EvictedRange
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_intent_command_proto_init() }
@@ -1414,14 +1465,14 @@ func file_internal_intent_command_proto_init() {
 	}
 	file_internal_intent_command_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_intent_command_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_intent_command_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_intent_command_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_intent_command_proto_rawDesc), len(file_internal_intent_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -283,8 +283,6 @@ func (m *Settings) CloneVT() *Settings {
 	r.FeatureVersion = m.FeatureVersion
 	r.IncarnationPending = m.IncarnationPending
 	r.IncarnationTag = m.IncarnationTag
-	r.BackupVersion = m.BackupVersion
-	r.InitialVersion = m.InitialVersion
 	if rhs := m.Controllers; rhs != nil {
 		tmpContainer := make([]*ControllerSettings, len(rhs))
 		for k, v := range rhs {
@@ -309,6 +307,13 @@ func (m *Settings) CloneVT() *Settings {
 		copy(tmpContainer, rhs)
 		r.MaintenanceHypervisors = tmpContainer
 	}
+	if rhs := m.SkippedVersions; rhs != nil {
+		tmpContainer := make([]*SkippedVersions, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SkippedVersions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -317,6 +322,24 @@ func (m *Settings) CloneVT() *Settings {
 }
 
 func (m *Settings) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SkippedVersions) CloneVT() *SkippedVersions {
+	if m == nil {
+		return (*SkippedVersions)(nil)
+	}
+	r := new(SkippedVersions)
+	r.BackupVersion = m.BackupVersion
+	r.InitialVersion = m.InitialVersion
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SkippedVersions) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -912,6 +935,39 @@ func (this *Settings) EqualVT(that *Settings) bool {
 			return false
 		}
 	}
+	if len(this.SkippedVersions) != len(that.SkippedVersions) {
+		return false
+	}
+	for i, vx := range this.SkippedVersions {
+		vy := that.SkippedVersions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SkippedVersions{}
+			}
+			if q == nil {
+				q = &SkippedVersions{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Settings) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Settings)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SkippedVersions) EqualVT(that *SkippedVersions) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
 	if this.BackupVersion != that.BackupVersion {
 		return false
 	}
@@ -921,8 +977,8 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Settings) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Settings)
+func (this *SkippedVersions) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SkippedVersions)
 	if !ok {
 		return false
 	}
@@ -1724,15 +1780,17 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.InitialVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialVersion))
-		i--
-		dAtA[i] = 0x48
-	}
-	if m.BackupVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupVersion))
-		i--
-		dAtA[i] = 0x40
+	if len(m.SkippedVersions) > 0 {
+		for iNdEx := len(m.SkippedVersions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SkippedVersions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if len(m.MaintenanceHypervisors) > 0 {
 		for iNdEx := len(m.MaintenanceHypervisors) - 1; iNdEx >= 0; iNdEx-- {
@@ -1795,6 +1853,49 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa
 		}
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SkippedVersions) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SkippedVersions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SkippedVersions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InitialVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialVersion))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.BackupVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupVersion))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2427,6 +2528,22 @@ func (m *Settings) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.SkippedVersions) > 0 {
+		for _, e := range m.SkippedVersions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SkippedVersions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
 	if m.BackupVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupVersion))
 	}
@@ -4230,7 +4347,92 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MaintenanceHypervisors = append(m.MaintenanceHypervisors, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 8:
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedVersions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SkippedVersions = append(m.SkippedVersions, &SkippedVersions{})
+			if err := m.SkippedVersions[len(m.SkippedVersions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SkippedVersions) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SkippedVersions: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SkippedVersions: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackupVersion", wireType)
 			}
@@ -4249,7 +4451,7 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
+		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InitialVersion", wireType)
 			}

@@ -35,12 +35,17 @@ func (s *State) BeginIncarnation() {
 // RecordSkippedVersions records that the log of a restored state continues at initialVersion.
 func (s *State) RecordSkippedVersions(initialVersion uint64) {
 	s.current.settings = s.current.settings.CloneVT()
-	s.current.settings.BackupVersion, s.current.settings.InitialVersion = s.GetVersion(), initialVersion
+	s.current.settings.SkippedVersions = append(s.current.settings.SkippedVersions, &SkippedVersions{BackupVersion: s.GetVersion(), InitialVersion: initialVersion})
 }
 
-// IsSkippedVersion reports whether the last restore has skipped version, which can then only be one of a discarded log.
-func (s *Settings) IsSkippedVersion(version uint64) bool {
-	return s.GetBackupVersion() < version && version < s.GetInitialVersion()
+// FindSkippedVersions returns nil unless a restore has skipped version, which can then only be one of a discarded log.
+func (s *Settings) FindSkippedVersions(version uint64) *SkippedVersions {
+	for _, skipped := range s.GetSkippedVersions() {
+		if skipped.BackupVersion < version && version < skipped.InitialVersion {
+			return skipped
+		}
+	}
+	return nil
 }
 
 func (s *Settings) beginIncarnation() {

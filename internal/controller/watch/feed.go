@@ -82,7 +82,7 @@ func (f *Feed) Append(version uint64, changes []intent.Change) {
 func (f *Feed) Reset(state *intent.Snapshot) {
 	entry := queuedEntry{version: state.GetVersion(), names: state.CopyNames()}
 	// The log that a restore has discarded may have had resources, even if the backup had none.
-	if state.HasHadResources() || state.GetSettings().GetInitialVersion() != 0 {
+	if state.HasHadResources() || len(state.GetSettings().GetSkippedVersions()) > 0 {
 		entry.oldestVersion = entry.version
 	}
 	f.enqueue(entry)
