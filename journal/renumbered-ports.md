@@ -8,8 +8,10 @@
 
 **Fix.** The agent compares its bindings with the names in the switch's port descriptions, and does not use a new connection while a number has another name.
 
-**Test.** `TestRestartedSwitchAcceptsNoWriteWhileItsPortNumbersAreOutdated`.
+A second tester, a model, then replaced an interface by one of the same name and another `iface-id`, and the new VM received 513 to 775 datagrams. The bindings stay while a new row has no number, and the names were equal. The check now also compares each binding's `iface-id` with the database's.
+
+**Tests.** `TestRestartedSwitchAcceptsNoWriteWhileItsPortNumbersAreOutdated` and `TestRestartedSwitchAcceptsNoWriteWithTheBindingOfAReplacedInterface`.
 
 **Cost.** One request for each connection. After such a conflict the whole table stays empty for as long as the database stalls.
 
-**Limit.** By reading, a retry that compiled its table just before the new numbers arrived can still write it once; the next write corrects it. OpenFlow truncates names to 15 characters, so two names that differ only later are not told apart. Linux has no such device names.
+**Limit.** By reading, a retry that compiled its table just before the new numbers arrived can still write it once; the next write corrects it. So can a connection whose agent has not yet received the replacement of an interface by one of the same name. OpenFlow truncates names to 15 characters, so two names that differ only later are not told apart. Linux has no such device names.

@@ -84,7 +84,7 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 	if previous := s.bindings.Swap(&bindings); previous != nil && !maps.Equal(*previous, bindings) {
 		wait.Signal(s.invalidated)
 	}
-	s.boundNames.Store(new(collectBoundNames(interfaces)))
+	s.boundInterfaces.Store(new(collectBoundInterfaces(interfaces)))
 	ready(nil)
 	return nil
 }

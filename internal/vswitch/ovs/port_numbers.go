@@ -2,37 +2,43 @@ package ovs
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 )
 
-// collectBoundNames returns the names of the interfaces that getBindings may select, by their OpenFlow port numbers.
-func collectBoundNames(interfaces []attachedInterface) map[uint32]string {
-	names := map[uint32]string{}
+// collectBoundInterfaces returns the interfaces that getBindings may select, by their OpenFlow port numbers.
+func collectBoundInterfaces(interfaces []attachedInterface) map[uint32]*interfaceRow {
+	rows := map[uint32]*interfaceRow{}
 	for _, row := range interfaces {
 		if row.isBindable() && row.getPortID()+row.getPhysicalNetwork() != "" {
-			names[row.getNumber()] = row.Name
+			rows[row.getNumber()] = row.interfaceRow
 		}
 	}
-	return names
+	return rows
 }
 
-// checkPortNumbers fails if the switch has given the number of a binding to another interface. A new
-// ovs-vswitchd can do so, and accepts connections before ovsdb-server has passed the new numbers on.
+// checkPortNumbers fails if the switch has given the number of a binding to another interface, which may have the same name.
+// A new ovs-vswitchd can do so, and accepts connections before ovsdb-server has passed the new numbers on.
 func (s *Switch) checkPortNumbers(connection *openflow.Connection) error {
-	boundNames := *s.boundNames.Load()
+	bound := *s.boundInterfaces.Load()
 	names, err := connection.ListPortNames()
 	if err != nil {
 		return err
 	}
-	var conflict uint32 // The highest one, so that the message does not vary.
-	for number, expected := range boundNames {
-		if name, found := names[number]; found && name != expected[:min(len(expected), openflow.MaxPortNameLength)] {
-			conflict = max(conflict, number)
+	// The bindings stay while a new row has no number, so the database can be ahead of them.
+	portIDs, database := map[string]string{}, s.database.Load()
+	if bridge := database.getBridge(); bridge != nil {
+		for _, row := range database.listInterfaces(bridge) {
+			portIDs[row.Name] = row.getPortID()
 		}
 	}
-	if conflict != 0 {
-		return fmt.Errorf("OpenFlow port %d is interface %s, but ovsdb-server still reports that number for %s", conflict, names[conflict], boundNames[conflict])
+	for _, number := range slices.Sorted(maps.Keys(bound)) {
+		row := bound[number]
+		if name, found := names[number]; found && (name != row.Name[:min(len(row.Name), openflow.MaxPortNameLength)] || portIDs[row.Name] != row.getPortID()) {
+			return fmt.Errorf("OpenFlow port %d is no longer interface %s with iface-id %q, and ovsdb-server has not reported the new numbers", number, row.Name, row.getPortID())
+		}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package ovs_test
 
 import (
 	"io"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -59,11 +60,7 @@ func TestRestartedSwitchAcceptsNoWriteWhileItsPortNumbersAreOutdated(t *testing.
 	f.addInterface(5, "blue", "up")
 	f.host.MustRun(t, "ovs-vsctl add-port br-int longer-than-an-openflow-name -- set Interface longer-than-an-openflow-name type=dummy external_ids:iface-id=green")
 	stall := f.reopenBehindDatabaseProxy()
-	isConnected := func() bool {
-		_, err := f.Synchronize(newFence(1, 1), nil, vswitch.DryRun)
-		return err == nil
-	}
-	require.True(t, isConnected())
+	require.True(t, f.isConnected())
 
 	stall.Lock()
 	resume := sync.OnceFunc(stall.Unlock)
@@ -72,10 +69,39 @@ func TestRestartedSwitchAcceptsNoWriteWhileItsPortNumbersAreOutdated(t *testing.
 	f.host.MustRun(t, "ovs-vsctl --no-wait set Interface vif4 ofport_request=5 -- set Interface vif5 ofport_request=4")
 	require.NoError(t, f.host.StartSwitch())
 	f.host.MustRun(t, "ovs-vsctl wait-until Interface vif5 ofport=4")
-	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		require.False(t, isConnected() && f.GetBindings()[entry.HashPortName("red")] == 4, "red's flows would apply to blue's interface")
-	}
+	f.requireNoWriteWithBinding("red", 4)
 	resume()
-	ovstest.WaitUntil(t, "the switch is connected", isConnected)
-	require.EqualValues(t, 5, f.GetBindings()[entry.HashPortName("red")])
+	ovstest.WaitUntil(t, "the switch is connected", f.isConnected)
+	ovstest.WaitUntil(t, "red has its new number", func() bool { return f.GetBindings()[entry.HashPortName("red")] == 5 })
+}
+
+// The agent has seen the new row, which has no number yet. The new process gives it that of the former one, by its name.
+func TestRestartedSwitchAcceptsNoWriteWithTheBindingOfAReplacedInterface(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addInterface(1, "red", "up")
+	stall := f.reopenBehindDatabaseProxy()
+	f.host.KillSwitch()
+	f.host.MustRun(t, "ovs-vsctl --no-wait del-port vif1 -- add-port br-int vif1 -- set Interface vif1 type=dummy ofport_request=1 external_ids:iface-id=blue")
+	ovstest.WaitUntil(t, "the agent has the new row", func() bool { return f.GetInterfacePortID("vif1") == "blue" })
+	stall.Lock()
+	resume := sync.OnceFunc(stall.Unlock)
+	defer resume()
+	require.NoError(t, f.host.StartSwitch())
+	f.host.MustRun(t, "ovs-vsctl wait-until Interface vif1 ofport=1")
+	f.requireNoWriteWithBinding("red", 1)
+	resume()
+	ovstest.WaitUntil(t, "the switch is connected", f.isConnected)
+	ovstest.WaitUntil(t, "only blue is bound", func() bool { return maps.Equal(f.GetBindings(), vswitch.Bindings{entry.HashPortName("blue"): 1}) })
+}
+
+func (f *fixture) isConnected() bool {
+	_, err := f.Synchronize(newFence(1, 1), nil, vswitch.DryRun)
+	return err == nil
+}
+
+func (f *fixture) requireNoWriteWithBinding(portID string, number uint32) {
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		require.False(f.t, f.isConnected() && f.GetBindings()[entry.HashPortName(portID)] == number, "the flows of %s would apply to another port's interface", portID)
+	}
 }

@@ -60,9 +60,9 @@ type Switch struct {
 
 	state    atomic.Pointer[storedState]
 	bindings atomic.Pointer[vswitch.Bindings]
-	// boundNames is stored after bindings, so it is never newer.
-	boundNames atomic.Pointer[map[uint32]string]
-	database   atomic.Pointer[database]
+	// boundInterfaces is stored after bindings, so it is never newer.
+	boundInterfaces atomic.Pointer[map[uint32]*interfaceRow]
+	database        atomic.Pointer[database]
 	// bridgePin is the last known content of the bridge's external_ids.
 	bridgePin atomic.Pointer[pin]
 	origin    atomic.Pointer[foreignOrigin]
