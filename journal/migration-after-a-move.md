@@ -8,8 +8,10 @@
 
 **Fix.** The source of a migration installs them too, and its next pass sends them to the target.
 
-**Test.** `TestPortThatMigratesOnGetsTheConnectionsOfItsMove`. The tester's three orders passed on the userspace datapath. With 3,000 connections and a migration of 5 s that began 0.5 s after a return, 98 of 100 sampled ones continued, instead of 8: those that are not yet installed when the migration ends can still be late or lost.
+A second tester, a model, chose the former hypervisor as the target, whose agent then still discarded its list. It now goes on sending.
+
+**Tests.** `TestPortThatMigratesOnGetsTheConnectionsOfItsMove` and `TestFormerHostSendsTheConnectionsOfAPortThatMigratesBack`. The tester's three orders passed on the userspace datapath. With 3,000 connections and a migration of 5 s that began 0.5 s after a return, 98 of 100 sampled ones continued, instead of 8: those that are not yet installed when the migration ends can still be late or lost.
 
 **Cost.** None beyond that of a move.
 
-**Left open.** The same tester ended migrations with the port unbound, on a third hypervisor, and before the target's agent had them. A source transfers nothing once a migration has ended. It could treat every end as a move, but its view does not say how the migration ended, and by then its zone can have entries from copies, which [reverse connections](restart-during-a-migration.md) on the userspace datapath. That would put ordinary migrations at risk, so no code was tried. `TestDownloadSurvivesAMigrationThatEndsWithoutItsTarget` is an expected failure.
+**Left open.** The same tester ended migrations with the port unbound, on a third hypervisor, and before the target's agent had them. A source transfers nothing once a migration has ended. It could treat every end as a move, but its view does not say how the migration ended, and by then its zone can have entries from copies, which [reverse connections](restart-during-a-migration.md) on the userspace datapath. That would put ordinary migrations at risk, so no code was tried. `TestDownloadSurvivesAMigrationThatEndsWithoutItsTarget` is an expected failure. A port whose hypervisor becomes its target in one change never departs there, so its new hypervisor gets nothing either.

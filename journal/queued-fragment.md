@@ -18,3 +18,5 @@ Two other places had to follow:
 **Cost.** Such a put rewrites all flows of the port. A large transaction that has one executes at its commit, like one with a migration; that delay was not measured.
 
 **Left open.** A port on a hypervisor without a free slot keeps its own. So does a port that inherits a new tenant from its network without a put: its version does not change, so port status could not tell whether a switch's report is about the former slot or the new one, and would call a port without an interface active. `TestQueuedFragmentDoesNotFollowANetworkToAnotherTenant` is an expected failure. Putting the ports in the same transaction avoids it.
+
+An independent tester, a model, showed that a port still gets its connections back if it has its other tenant on another hypervisor or while unbound. Its owner is then the same again, and its former agent has seen only an absence. It would take a count of tenant changes in the owner; no code was tried. `TestConnectionEndsWithARoundTripThroughAnotherTenant` is an expected failure.

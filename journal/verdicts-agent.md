@@ -35,6 +35,7 @@ A model checked each against the code.
 | A raise cut off the floating IP of a migrating port | Fixed | [floating-ip-migration-at-the-raise.md](floating-ip-migration-at-the-raise.md) |
 | Queued fragments followed a port whose put changed its tenant | Fixed at feature version 4 | [queued-fragment.md](queued-fragment.md) |
 | The same, if only its network is put | Open | `TestQueuedFragmentDoesNotFollowANetworkToAnotherTenant` |
+| Connections survive a round trip through another tenant on another hypervisor | Open | `TestConnectionEndsWithARoundTripThroughAnotherTenant` |
 | A reused interface name without an agent, and connections in a restart of `netdev` | Open | [switch-state-without-a-remedy.md](switch-state-without-a-remedy.md) |
 | A new port without IPs inherited connections | Fixed | [transfer-to-a-port-without-ips.md](transfer-to-a-port-without-ips.md) |
 | A move loses the direction without the former agent, for a port without IPs, and for other protocols than TCP and UDP | Open | `TestDeletedRuleCutsAConnectionThatMovedWhileItsAgentWasDown` shows the first. |

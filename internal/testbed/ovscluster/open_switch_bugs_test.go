@@ -65,6 +65,20 @@ func TestDownloadSurvivesAMigrationThatEndsWithoutItsTarget(t *testing.T) {
 	})
 }
 
+// The port has its former owner again, so its hypervisor takes it for one that has returned.
+func TestConnectionEndsWithARoundTripThroughAnotherTenant(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "the connection has survived", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		g := newMovingGuest(t)
+		g.site.applyIntent(t, newTenant("blue")...)
+		g.port.Network, g.port.Hypervisor, g.port.SecurityGroups = "blue-1", "hv-1", nil
+		g.site.applyIntent(t, intenttest.Put(g.port))
+		g.port.Network, g.port.Hypervisor, g.port.SecurityGroups = "red-1", "hv-0", []string{"guest"}
+		g.site.applyIntent(t, intenttest.Put(g.port))
+		require.False(t, canSend(g.serverEnd, g.downloadEnd, 10*silenceDuration), "the connection has survived")
+	})
+}
+
 // The source has an inbound entry from the copy of a reply, and cannot tell it from one that is older than the migration.
 func TestUDPThatOpensOnAMigrationTargetKeepsItsDirection(t *testing.T) {
 	knownbug.ExpectFailure(t, "the deleted rule has not cut its connection", func(t *testing.T) {

@@ -137,7 +137,6 @@ func (r *Relocation) ReadPorts() {
 			r.departures[identity] = &departure{residentPort: port, listTime: earlier.listTime, batches: earlier.batches}
 		}
 	}
-	maps.DeleteFunc(r.departures, func(identity portIdentity, _ *departure) bool { return migrating[identity] && receivers[identity] == 0 })
 	for identity := range receivers {
 		if _, wasResident := r.residents[identity]; !wasResident && !r.migrating[identity] {
 			r.arrivals[identity] = arrival{}

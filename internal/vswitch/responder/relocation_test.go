@@ -201,6 +201,21 @@ func TestPortThatMigratesOnGetsTheConnectionsOfItsMove(t *testing.T) {
 	}
 }
 
+func TestFormerHostSendsTheConnectionsOfAPortThatMigratesBack(t *testing.T) {
+	hosts, now := newRelocationHosts(), time.Now()
+	former, current := hosts[formerHost], hosts[newHost]
+	former.setView(newHost, 7)
+	runPasses(t, hosts, &now, time.Second, nil)
+	current.migration = entry.PortMigration{Slot: 1, Network: 1, MAC: localMAC}
+	current.setView(newHost, 7)
+	hosts[contactHost].setView(newHost, 7)
+	former.slot, former.migration = 2, entry.PortMigration{Slot: 2, Network: 1, MAC: localMAC, IsArriving: true}
+	former.setView(formerHost, 7)
+	former.addRecord(entry.PartitionNetwork, entry.MACLocation{MAC: localMAC, TunnelIP: newHost}.Encode())
+	runPasses(t, hosts, &now, 20*time.Second, nil)
+	require.Equal(t, movedConnectionCount, current.installedCount)
+}
+
 func TestPortThatRegainsItsTenantGetsNoConnectionBack(t *testing.T) {
 	hosts, now := newRelocationHosts(), time.Now()
 	h := hosts[formerHost]
