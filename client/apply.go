@@ -67,7 +67,7 @@ func (c *Client) ApplyWithResponse(ctx context.Context, request *holdfastv1.Appl
 	}
 	state.attemptTimeout = c.pool.latency.getHedgeDelay() + state.sizeDelay
 	if c.disableHedging {
-		state.uploadDelay = time.Duration(len(payload)) * uploadDelayPerByte
+		state.uploadDelay = computeUploadDelay(len(payload))
 		state.attemptTimeout = unhedgedAttemptTimeout + state.sizeDelay + state.uploadDelay
 	}
 	switch result := state.run(); {

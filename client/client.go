@@ -33,7 +33,7 @@ type Config struct {
 	TLS *tls.Config
 	// DisableHedging limits Apply to one attempt at a time. A silent controller
 	// that the others do not suspect then costs each call sent to it a timeout of 2 s,
-	// and 1 s per 100 kB, instead of about 25 ms. Set it for bulk loads, where a duplicate is expensive
+	// and 1 s per 25 kB up to 15 s, instead of about 25 ms. Set it for bulk loads, where a duplicate is expensive
 	// and latency is irrelevant. See journal/client-hedging.md.
 	DisableHedging bool
 	// Dialer, if set, opens the TCP connections in place of a net.Dialer, for example through a proxy.

@@ -23,8 +23,10 @@ const (
 	delayPerOperation = 200 * time.Microsecond
 	// unhedgedAttemptTimeout ends an attempt when hedging is disabled.
 	unhedgedAttemptTimeout = 2 * time.Second
-	// uploadDelayPerByte extends it, for an upload at 100 kB/s. That extension doubles after each timeout.
-	uploadDelayPerByte = 10 * time.Microsecond
+	// uploadDelayPerByte extends it, for one of four uploads that share 100 kB/s. That extension doubles after each timeout.
+	uploadDelayPerByte = 40 * time.Microsecond
+	// maximumFirstUploadDelay leaves time for a second attempt.
+	maximumFirstUploadDelay = DefaultTimeout / 2
 
 	// All hedges spend the tokens of one bucket. Speculative ones may take only its
 	// first speculativeHedgeBurst, so that they cannot use up what a failover needs.
@@ -32,6 +34,10 @@ const (
 	hedgeBudgetCapacity   = 4096
 	speculativeHedgeBurst = 50
 )
+
+func computeUploadDelay(byteCount int) time.Duration {
+	return min(time.Duration(byteCount)*uploadDelayPerByte, maximumFirstUploadDelay)
+}
 
 // hedgeBudget bounds the load that hedges add.
 type hedgeBudget struct {

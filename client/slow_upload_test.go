@@ -15,7 +15,7 @@ import (
 
 func TestUnhedgedAttemptHasTimeForItsUpload(t *testing.T) {
 	// The larger request needs one attempt, and the smaller one several with growing timeouts.
-	for name, byteCount := range map[string]int{"large": 1 << 20, "small": 32 << 10} {
+	for name, byteCount := range map[string]int{"large": 1 << 20, "small": 8 << 10} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startFakeCluster(t, 1)
