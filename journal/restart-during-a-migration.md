@@ -22,6 +22,8 @@
 
 The userspace datapath does not report whether UDP was answered, so there the bug needed no stopped agent. A source whose interface is down or gone now sends no inbound UDP entry that has appeared since its previous pass. The target has its own from the copy.
 
+A third tester, a model, found a regression of that: after a change of the target, every entry counted as new, so the new target of a saved guest got no inbound UDP. An entry's age no longer depends on the target (`TestChangedTargetGetsTheInboundUDPOfAGuestThatHasLeft`). Inbound UDP that an earlier move installs on a source without a live interface is still not passed on.
+
 **Tests.** `TestUnansweredInboundConnectionIsNotInstalled`, `TestInboundUDPIsNotSentIfItMayPostdateTheMove`, `TestStationarySlotsEndWithTheirEpoch`, and with real packets `TestSourceWithoutItsGuestSendsNoNewInboundUDP`. The tester's steps passed in one run on the kernel datapath, where the source's interface stayed up.
 
 **Cost.** An unanswered inbound request from before the migration is not transferred if the source's agent changed its session in the second before the start. The previous release never transferred one.

@@ -32,6 +32,8 @@ type Transfer struct {
 	datapath  Datapath
 	// ages has the passes since each connection was first sent.
 	ages map[transferKey]int
+	// targets has the tunnel IPs of the previous pass, by slot.
+	targets map[uint16]entry.IP
 	// StationarySlots is from the previous pass, or before the first one from ListStationarySlots.
 	// Only a migration that has begun since then cannot have caused entries yet.
 	StationarySlots map[uint16]bool
@@ -49,8 +51,7 @@ type Transfer struct {
 }
 
 type transferKey struct {
-	target entry.IP
-	slot   uint16
+	slot uint16
 	vswitch.TrackedConnection
 }
 
@@ -115,19 +116,20 @@ func (t *Transfer) RunPass() error {
 		return err
 	}
 	sendStart := time.Now()
-	ages := map[transferKey]int{}
+	ages, targets := map[transferKey]int{}, map[uint16]entry.IP{}
 	for _, migration := range local.migrations {
 		target := t.findMigrationHost(migration, true)
-		isRequested := t.requests[TransferRequest{portIdentity{Network: migration.Network, MAC: migration.MAC}, target}]
+		targets[migration.Slot] = target
+		isRestarted := target != t.targets[migration.Slot] || t.requests[TransferRequest{portIdentity{Network: migration.Network, MAC: migration.MAC}, target}]
 		hasGuestLeft := sync.OnceValue(func() bool { return t.HasGuestLeft(migration.Slot) })
 		var due []vswitch.TrackedConnection
 		for _, connection := range connections[migration.Slot] {
-			key := transferKey{target, migration.Slot, connection}
+			key := transferKey{migration.Slot, connection}
 			if connection.Protocol == flow.ProtocolUDP && t.ages[key] == 0 && local.mayBeFromCopy(migration, connection.Connection) && t.mayPostdateMove(key, hasGuestLeft) {
 				continue
 			}
 			age := t.ages[key]
-			if isRequested {
+			if isRestarted {
 				age = min(age, 1)
 			}
 			ages[key] = age + 1
@@ -143,7 +145,7 @@ func (t *Transfer) RunPass() error {
 			}
 		}
 	}
-	t.ages, t.leavingZones, t.StationarySlots, t.sendDuration = ages, zones, local.listStationarySlots(), time.Since(sendStart)
+	t.ages, t.targets, t.leavingZones, t.StationarySlots, t.sendDuration = ages, targets, zones, local.listStationarySlots(), time.Since(sendStart)
 	return nil
 }
 

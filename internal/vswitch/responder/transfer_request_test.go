@@ -62,3 +62,20 @@ func TestLateTargetGetsTheConnectionsInTheNextPass(t *testing.T) {
 		require.Equal(t, 3*3, countFrames(source, sending, 8), "the repetitions at the ages 2, 4 and 8")
 	})
 }
+
+func TestChangedTargetGetsTheInboundUDPOfAGuestThatHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, transfer := newMigrationHost(formerHost)
+		source.connections = []vswitch.TrackedConnection{{Connection: vswitch.Connection{
+			Protocol: flow.ProtocolUDP, Source: netip.AddrPortFrom(virtualIP.Addr(), 5000), Destination: netip.AddrPortFrom(localIP.Addr(), 80),
+		}}}
+		for range 10 {
+			require.NoError(t, transfer.RunPass())
+		}
+		transfer.HasGuestLeft = func(uint16) bool { return true }
+		source.records, source.frames = source.records[:len(source.records)-1], nil
+		source.addRecord(entry.PartitionNetwork, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: localMAC, TunnelIP: contactHost}, IsTarget: true}.Encode())
+		require.NoError(t, transfer.RunPass())
+		require.Len(t, source.frames, 3)
+	})
+}
