@@ -2,14 +2,14 @@
 
 **Found by** an independent tester, a model.
 
-**Symptom.** A single voter's directory was copied under `7c16761`, and the copy updated with `cp -ru` after a restart. Moved into place and rebooted into this release, it resumed without a later acknowledged write. For a downgraded directory, the [fix for a move](moved-while-downgraded.md) had caused this. For one without a marker, the [rules](copy-without-a-marker.md) had never shown it, because its older files precede the last command.
+**Symptom.** A single voter's directory was copied under `7c16761`, and the copy updated with `cp -ru` after a restart. Moved into place and rebooted into this release, it resumed without a later acknowledged write.
 
-**Cause.** Such a pass truncates `LOCK` and adds a WAL, as a start does. It skips the format marker and the sync marker, whose rewrite was to expose a second pass.
+**Cause.** Such a pass truncates `LOCK` and adds a WAL, as a start does, and skips the sync marker. For a downgraded directory, an [attempted fix for a move](moved-while-downgraded.md) took that for a run. For one without a marker, the [file times](copy-without-a-marker.md) had never shown it, because its older files precede the last command.
 
-**Fix.** A start also deletes Pebble's former `OPTIONS-*` file, and the update does not. The evidence of a run now needs exactly one such file. That alone left the directory without a marker undetected, so one with several counts as a copy.
+**Fix.** That attempt is removed, so a copied marker always shows a copy. A log without a marker is a copy if it has several `OPTIONS-*` files: Pebble deletes the former one at each start, and the update does not.
 
 **Cost.** If every voter's last start by an earlier release was killed just before that deletion, a reboot into this release needs one `resume`.
 
-**Limits.** By reading, an update of an earlier release's directory that keeps no times is still missed if it deletes files too, or if the controller was not restarted between the passes. With a marker, it must also write in place and copy `LOCK` before the WAL. That is in the README's row for copies that the file times do not show.
+**Limits.** By reading, without a marker, an update that keeps no times is still missed if it deletes files too, or if the controller was not restarted between the passes. That is in the README's row for copies that the file times do not show.
 
-**Tests.** The cases `updated` of `TestLogThatWasMovedAndRunDuringADowngradeIsNoCopy` and `TestCopyOfALogWithoutAMarkerIsRecognized`.
+**Tests.** The cases `updated` of `TestCopyOfALogThatIsAheadOfItsMarkerIsRecognized` and `TestCopyOfALogWithoutAMarkerIsRecognized`.

@@ -33,6 +33,6 @@ A model checked each against the code and the docs.
 | An empty or deleted sync marker hides damage in the log | fixed | [Damaged marker](damaged-marker.md) |
 | A power cut while a former member is added needs `resume` | fixed | [Power cut during `member add`](power-cut-during-member-add.md) |
 | An I/O error in the close of a WAL crashes the controller without a cause | fixed | [Full disk at the next WAL](full-disk-at-the-next-wal.md) |
-| Directories that were moved and run during a downgrade count as copies | fixed | [Moved while downgraded](moved-while-downgraded.md) |
+| Directories that were moved and run during a downgrade count as copies | open | [Moved while downgraded](moved-while-downgraded.md) |
 | A `force-quorum` whose final write fails has an unknown outcome | inherent | [A failed sync may still be read back](failed-force-quorum.md). The error now says so. |
 | The largest command causes an election if first writes to memory are slow | open | [First writes to memory](first-writes-to-memory.md) |

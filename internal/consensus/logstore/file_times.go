@@ -11,10 +11,7 @@ import (
 // minRewriteDelay exceeds the time from the creation of an empty file to its last modification by the program that copies it.
 const minRewriteDelay = time.Second
 
-// maxEmptyWALSize exceeds the size of a WAL that has only its trailer, and is less than that of one with a write.
-const maxEmptyWALSize = 24
-
-// fileTimes shows whether a log that an earlier release has run is a copy. Those releases write no sync marker.
+// fileTimes shows whether a log without a sync marker is a copy. Earlier releases write no marker.
 // It is the zero value if the file system stores no creation times.
 type fileTimes struct {
 	// firstCreatedAt is the earliest creation of a file of the log.
@@ -22,9 +19,7 @@ type fileTimes struct {
 	// hasKeptTimes is set if some file was copied with its modification time.
 	hasKeptTimes bool
 	// lastWAL is that of the WAL with the highest number. Each start of a controller writes a new one.
-	lastWAL     fileMetadata
-	lastWALSize int64
-	syncMarker  fileMetadata
+	lastWAL fileMetadata
 	// These are Pebble's empty files. It truncates LOCK at each start, and never writes to its format marker.
 	lock, formatMarker fileMetadata
 	// optionsFileCount exceeds 1 in a copy that was updated. Each start replaces Pebble's OPTIONS file by one with another name.
@@ -54,20 +49,10 @@ func readFileTimes(fileSystem vfs.FS, directory string) (times fileTimes, err er
 			times.lock = metadata
 		} else if strings.HasPrefix(name, "marker.format-version.") {
 			times.formatMarker = metadata
-		} else if name == MarkerFileName {
-			times.syncMarker = metadata
 		} else if strings.HasPrefix(name, "OPTIONS-") {
 			times.optionsFileCount++
 		}
 	}
-	if lastWALName == "" {
-		return times, nil
-	}
-	info, err := fileSystem.Stat(fileSystem.PathJoin(directory, lastWALName))
-	if err != nil {
-		return fileTimes{}, err
-	}
-	times.lastWALSize = info.Size()
 	return times, nil
 }
 
@@ -86,22 +71,6 @@ func (t fileTimes) isCopy(lastCommandAt time.Time) bool {
 // hasStartedSinceCopy reports whether a controller has locked these files and then created a WAL.
 // A second copy over the first one also truncates LOCK, but the format marker too.
 func (t fileTimes) hasStartedSinceCopy() bool {
-	return isRewritten(t.lock) && !isRewritten(t.formatMarker) && t.hasFilesOfOneStart()
-}
-
-// hasFilesOfOneStart reports whether the newest WAL was created after the truncation of LOCK, and an earlier start's files are gone.
-func (t fileTimes) hasFilesOfOneStart() bool {
-	return !t.lastWAL.createdAt.Before(t.lock.modifiedAt) && t.optionsFileCount == 1
-}
-
-func isRewritten(file fileMetadata) bool {
-	return file.modifiedAt.Sub(file.createdAt) > minRewriteDelay
-}
-
-// hasEarlierReleaseWritten reports whether, since these files were copied, a controller has locked them and written
-// a new WAL, and left the sync marker as it was. A copy that keeps the time of LOCK sets its change time to another.
-func (t fileTimes) hasEarlierReleaseWritten() bool {
-	isLockTruncated := t.lock.changedAt.Equal(t.lock.modifiedAt) &&
-		(t.formatMarker.modifiedAt.Before(t.formatMarker.createdAt) || t.hasStartedSinceCopy())
-	return isLockTruncated && t.hasFilesOfOneStart() && t.lastWALSize > maxEmptyWALSize && !isRewritten(t.syncMarker)
+	isRewritten := func(file fileMetadata) bool { return file.modifiedAt.Sub(file.createdAt) > minRewriteDelay }
+	return isRewritten(t.lock) && !isRewritten(t.formatMarker) && !t.lastWAL.createdAt.Before(t.lock.modifiedAt) && t.optionsFileCount == 1
 }

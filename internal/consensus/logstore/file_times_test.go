@@ -243,12 +243,11 @@ func copyChangedFiles(t *testing.T, source, destination string) {
 	}
 }
 
-func TestLogThatWasMovedAndRunDuringADowngradeIsNoCopy(t *testing.T) {
+func TestCopyOfALogThatIsAheadOfItsMarkerIsRecognized(t *testing.T) {
 	t.Parallel()
 	const proven, unverified = schema.Condition_CONDITION_PROVEN, schema.Condition_CONDITION_UNVERIFIED
 	for _, keepsTimes := range []bool{false, true} {
 		for name, prepare := range map[string]func(t *testing.T, original, moved string){
-			"run":           func(t *testing.T, _, moved string) { runEarlierRelease(t, moved, unverified, proven) },
 			"never_started": func(*testing.T, string, string) {},
 			"only_opened":   func(t *testing.T, _, moved string) { runEarlierRelease(t, moved) },
 			"never_proven":  func(t *testing.T, _, moved string) { runEarlierRelease(t, moved, unverified) },
@@ -282,18 +281,10 @@ func TestLogThatWasMovedAndRunDuringADowngradeIsNoCopy(t *testing.T) {
 				// The log is ahead of the marker, as in a copy of a running controller's directory.
 				runEarlierRelease(t, original, proven)
 				overwriteFiles(t, original, moved, "*", keepsTimes)
-				if !keepsTimes {
-					// Otherwise a stall of this test within a file's copy would look like a later rewrite.
-					for _, pattern := range []string{MarkerFileName, "marker.format-version.*"} {
-						path := findOnlyFile(t, filepath.Join(moved, pattern))
-						metadata, err := readMetadata(vfs.Default, path)
-						require.NoError(t, errors.Join(err, os.Chtimes(path, time.Time{}, metadata.createdAt)))
-					}
-				}
 				time.Sleep(minRewriteDelay)
 				waitForFileClock(t)
 				prepare(t, original, moved)
-				requireCopyVerdict(t, moved, name != "run")
+				requireCopyVerdict(t, moved, true)
 			})
 		}
 	}

@@ -29,14 +29,11 @@ const (
 type markerContent struct {
 	// sequence is that of a DiskState that has been synced, or replica.UnknownSequence.
 	sequence uint64
-	// identity is that of the marker's file when the disk was last proven, or 0 once Open has found a copy.
+	// identity is that of the marker's file when the disk was last proven.
 	identity uint64
 	// isCopy is set if the file had another identity when it was read, or by fileTimes if there is no marker.
 	isCopy bool
 }
-
-// isNewCopy reports whether the marker is a copy, and this release has not opened the log for writing since.
-func (c markerContent) isNewCopy() bool { return c.isCopy && c.identity != 0 }
 
 var damagedMarker = markerContent{sequence: replica.UnknownSequence, isCopy: true}
 
@@ -124,7 +121,7 @@ func openMarker(directory string, options Options, content markerContent) (*sync
 	}
 	m := &syncMarker{markerContent: content, file: file}
 	m.fileIdentity, err = readFileIdentity(options.FileSystem, openedPath)
-	if err == nil && (openedPath != path || content.sequence == 0 || content.identity != m.fileIdentity) {
+	if err == nil && (openedPath != path || content.sequence == 0) {
 		err = errors.Join(m.write(), file.Sync())
 	}
 	if err == nil && openedPath != path {
@@ -164,9 +161,8 @@ func createMarkerFlag(fileSystem vfs.FS, directory string) error {
 }
 
 func (m *syncMarker) write() error {
-	m.identity = m.fileIdentity
-	if m.isCopy {
-		m.identity = 0
+	if !m.isCopy {
+		m.identity = m.fileIdentity
 	}
 	data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(make([]byte, 0, markerSize), m.sequence), m.identity)
 	_, err := m.file.WriteAt(appendChecksum(data, recordTable), 0)
@@ -176,13 +172,9 @@ func (m *syncMarker) write() error {
 // update records that state has been synced. It syncs too, because every acknowledged write must be covered.
 func (m *syncMarker) update(state *schema.DiskState) error {
 	m.sequence = state.Sequence
-	m.isCopy = m.isCopy && !isFullyProven(state)
+	m.isCopy = m.isCopy && (state.Condition != schema.Condition_CONDITION_PROVEN || len(state.PreviousIds) > 0)
 	if err := m.write(); err != nil {
 		return err
 	}
 	return m.file.SyncData()
-}
-
-func isFullyProven(state *schema.DiskState) bool {
-	return state.Condition == schema.Condition_CONDITION_PROVEN && len(state.PreviousIds) == 0
 }

@@ -50,7 +50,7 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 		return nil, replica.Disk{}, err
 	}
 	var times fileTimes
-	if marker.sequence == 0 || marker.isNewCopy() {
+	if marker.sequence == 0 {
 		times, err = readFileTimes(options.FileSystem, directory) // It precedes inspect, which may rebuild the log.
 		if err != nil {
 			return nil, replica.Disk{}, err
@@ -67,10 +67,7 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 	if err != nil {
 		return nil, replica.Disk{}, err
 	}
-	if marker.isNewCopy() && times.hasEarlierReleaseWritten() && disk.State.Sequence > marker.sequence && isFullyProven(disk.State) {
-		marker.isCopy = false
-	}
-	marker.isCopy = marker.isCopy || (marker.sequence == 0 && times.isCopy(disk.LastCommandAt))
+	marker.isCopy = marker.isCopy || times.isCopy(disk.LastCommandAt)
 	// The verdict is stored first, because the next WAL changes what the file times show.
 	openedMarker, err := openMarker(directory, options, marker)
 	if err != nil {
