@@ -8,7 +8,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,8 +63,8 @@ type scriptCommand = func(script *testscript.TestScript, isNegated bool, argumen
 func (s *scriptState) getCommands() map[string]scriptCommand {
 	commands := map[string]scriptCommand{}
 	for name, run := range map[string]func(context.Context, *testscript.TestScript, []string){
-		"holdfast":           runHoldfast,
-		"expect_exit":        expectExit,
+		"holdfast":           s.runHoldfast,
+		"expect_exit":        s.expectExit,
 		"wait_until":         waitUntil,
 		"start_cluster":      s.startCluster,
 		"start_holdfast":     s.startHoldfast,
@@ -98,19 +100,29 @@ var (
 	silencePattern = regexp.MustCompile(`does not answer|no session with the agent|agents of unreachable controllers`)
 )
 
-// runHoldfast implements "holdfast ARGUMENT...", which is expect_exit with code 0.
-func runHoldfast(ctx context.Context, script *testscript.TestScript, arguments []string) {
-	expectExit(ctx, script, append([]string{"0", "holdfast"}, arguments...))
+// hasStalled reports whether a controller of the script has logged a stall of its own process.
+func (s *scriptState) hasStalled(script *testscript.TestScript) bool {
+	if s.cluster == nil {
+		return false
+	}
+	paths, _ := filepath.Glob(filepath.Join(s.cluster.Topology.Directory, "*.log")) // The pattern is valid.
+	return slices.ContainsFunc(paths, func(path string) bool { return strings.Contains(script.ReadFile(path), "this process was stalled") })
 }
 
-// expectExit implements "expect_exit CODE PROGRAM ARGUMENT...". It repeats the program while
-// its output shows a stall, unless CODE is that of an unavailable cluster or an unknown outcome.
-func expectExit(ctx context.Context, script *testscript.TestScript, arguments []string) {
+// runHoldfast implements "holdfast ARGUMENT...", which is expect_exit with code 0.
+func (s *scriptState) runHoldfast(ctx context.Context, script *testscript.TestScript, arguments []string) {
+	s.expectExit(ctx, script, append([]string{"0", "holdfast"}, arguments...))
+}
+
+// expectExit implements "expect_exit CODE PROGRAM ARGUMENT...". If hasStalled, it repeats the program
+// while its output shows a stall, unless CODE is that of an unavailable cluster or an unknown outcome.
+func (s *scriptState) expectExit(ctx context.Context, script *testscript.TestScript, arguments []string) {
 	expectedCode := parseInteger(script, arguments[0])
 	for {
 		err := script.Exec(arguments[1], arguments[2:]...)
 		output := script.ReadFile("stdout") + script.ReadFile("stderr")
-		if expectedCode != 4 && expectedCode != 5 && stallPattern.MatchString(output) || expectedCode == 0 && silencePattern.MatchString(output) {
+		showsStall := expectedCode != 4 && expectedCode != 5 && stallPattern.MatchString(output) || expectedCode == 0 && silencePattern.MatchString(output)
+		if showsStall && s.hasStalled(script) {
 			script.Check(wait.Sleep(ctx, 100*time.Millisecond))
 			continue
 		}
