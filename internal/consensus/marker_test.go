@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore/logstoretest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // hideCopy makes a restored data directory pass for a snapshot of its block device.
@@ -88,6 +89,26 @@ func TestDamagedMarkerDoesNotHideADamagedLogTail(t *testing.T) {
 			requireRefusals(t, member)
 		})
 	}
+}
+
+func TestLossOfBothMarkerFilesDoesNotHideADamagedLogTail(t *testing.T) {
+	knownbug.ExpectFailure(t, "it has resumed without its last write", func(t *testing.T) {
+		c := startTestCluster(t, 1, nil)
+		member := c.members[0]
+		c.propose(member, 20)
+		member.stop()
+		member.removeRuntimeDirectory()
+		for _, name := range []string{logstore.MarkerFileName, logstore.MarkerFlagFileName} {
+			require.NoError(t, os.Remove(filepath.Join(member.config.DataDirectory, logDirectoryName, name)))
+		}
+		flipBit(t, member.getWALPattern(), "command-19-")
+		member.start()
+		waitUntil(t, "the controller waits for an operator", func() bool {
+			_, err := member.WaitForRead(t.Context())
+			require.Error(t, err, "it has resumed without its last write")
+			return strings.Contains(member.GetStatus().Detail, "sync marker is damaged")
+		})
+	})
 }
 
 func TestDamagedLogTailDoesNotCountForResume(t *testing.T) {
