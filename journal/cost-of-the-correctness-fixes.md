@@ -43,3 +43,18 @@ The same command.
 | Violations; redundant writes | 0; 0 | 0; 0 |
 
 The median acknowledgement took 2.1 to 2.7 ms longer. `--scenario chaos` at `nalora` exited with 0 in three runs of each commit.
+
+## With all fixes
+
+The same command.
+
+| | `7c16761` | `77902a5` |
+|---|---|---|
+| Median to the acknowledgement | 3.7; 3.7; 4.5 | 5.8; 5.6; 5.5 |
+| p99 to the acknowledgement | 7.8; 7.7; 9.9 | 10.6; 11.6; 10.4 |
+| Steady p99 | 20.6; 22.0; 24.1 | 24.0; 27.2; 25.1 |
+| p99 in the 5 s after the crash | 21.1; 19.2; 33.0 | 29.3; 27.1; 25.7 |
+| Controllers' cores, mean | 1.71; 1.71; 1.66 | 1.70; 1.73; 1.70 |
+| Violations; redundant writes | 0; 0 | 0; 0 |
+
+`--scenario chaos` had no violation and no redundant write in three runs of each commit. It ran without root, and so without the faults of links.

@@ -11,3 +11,5 @@
 **Cost.** A batch of 1 MiB waits 15 s longer for a controller that answers pings, is not suspected, and does not answer the call. With the default `--timeout`, four batches must cross the link in about 17 s.
 
 **Test.** `TestUnhedgedAttemptHasTimeForItsUpload` and `TestUploadDelayAllowsForASharedLinkAndARetry`. The tester's case now ends in 7 s, with 3.2 MB sent.
+
+**Still open.** At 1 Mbit/s, `import` exited with 5 in 4 of 10 runs of a later tester, a model, on two busy cores. `--batch-size=200` passed its one run. The cause was not traced; the four uploads probably share the link unevenly.

@@ -8,7 +8,7 @@
 
 **Fix.** That attempt is removed, so a copied marker always shows a copy. A log without a marker is a copy if it has several `OPTIONS-*` files: Pebble deletes the former one at each start, and the update does not.
 
-**Cost.** If every voter's last start by an earlier release was killed just before that deletion, a reboot into this release needs one `resume`.
+**Cost.** If every voter's last start by an earlier release, or its first by this one, was killed just before that deletion, a reboot into this release needs one `resume`. A second tester, a model, showed that on a single voter in 6 of 6 runs; the interval lasted 4 to 17 ms. The rule stays, because a lost write is worse. `TestLogWhoseLastStartWasKilledIsNoCopy` is an expected failure.
 
 **Limits.** By reading, without a marker, an update that keeps no times is still missed if it deletes files too, or if the controller was not restarted between the passes. That is in the README's row for copies that the file times do not show.
 

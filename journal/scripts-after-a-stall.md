@@ -6,4 +6,4 @@
 
 **Fix.** A script repeats a command with such an output, for up to a minute. The first version did so without evidence of a stall, and a second reader, a model, judged it less strict. It now repeats only if one of the script's controllers has logged a stall of its own process. Five checks of a status wait for their output; the reader judged those less strict too.
 
-**Limit.** A stall of only the agents or the command leaves no such evidence, and can still fail a script.
+**Limits.** One logged stall allows repetitions for the rest of that script, so a third reader, a model, still judged the scripts less strict than before. A stall of only the agents or the command leaves no such evidence, and can still fail a script.
