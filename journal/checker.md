@@ -32,7 +32,7 @@ Transactions return their version, so their order needs no search: it must only 
 
 ## Measured
 
-`go test ./internal/testbed/checker -run '^$' -bench Check -benchtime 1x`, one run each on a shared 32-core AMD EPYC, before the incremental path for large partitions. It models all switches but has logs for only 40, so a real run adds the decoding of its batches and one recompilation per switch.
+`go test ./internal/bench/checker -run '^$' -bench Check -benchtime 1x`, one run each on a shared 32-core AMD EPYC, before the incremental path for large partitions. It models all switches but has logs for only 40, so a real run adds the decoding of its batches and one recompilation per switch.
 
 | Profile | Changes | Check |
 |---|---|---|

@@ -68,7 +68,7 @@ The host stole CPU time from the first two pairs, and the second column also has
 
 That touch covered one cache line, of the first keys only, while a probe sequence spans up to three. A dependent miss takes 260 ns on this machine; overlapped, one line takes 36 ns and three adjacent lines 48. Every write is now prefetched 8 to 12 writes ahead. Tables also keep their hash seed when they grow, which makes growth sequential, and scratch tables keep their memory.
 
-`BenchmarkApplyDeltas` in `internal/testbed/benchfleet`, 400 agents, ns per flow write from the frame to the switch. Old and new ran side by side, once, on a busy machine; the three parts were not measured apart.
+`BenchmarkApplyDeltas` in `internal/bench/benchfleet`, 400 agents, ns per flow write from the frame to the switch. Old and new ran side by side, once, on a busy machine; the three parts were not measured apart.
 
 | Writes per delta | Before | After |
 |---|---|---|

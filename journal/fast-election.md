@@ -65,7 +65,7 @@ well as peers, and no in-process benchmark shows it.
 Package `fastexit` starts an idle child with `CLONE_VM`. The dying controller is
 then not the last user of its address space, so it closes its sockets at once and
 the child frees the memory. At 500 MB, three runs of five kills each
-(`go test ./internal/fastexit -bench Kill -benchtime 5x -count 3`):
+(`go test ./internal/platform/fastexit -bench Kill -benchtime 5x -count 3`):
 
 | | Mean per run |
 |---|---|

@@ -16,7 +16,7 @@ Two measurements pointed at 4 KiB pages.
 | 10 MiB | 1,600 | 5–6 ms | 31–32 ms |
 | 600 MiB | 1,600 | 98–112 ms | 122–138 ms |
 
-The second alone would break the 100 ms crash target. `internal/fastexit` ([fast-election.md](fast-election.md)) was built for it in parallel and also works where huge pages are disabled. Huge pages cover what it cannot: other architectures and an OOM kill.
+The second alone would break the 100 ms crash target. `internal/platform/fastexit` ([fast-election.md](fast-election.md)) was built for it in parallel and also works where huge pages are disabled. Huge pages cover what it cannot: other architectures and an OOM kill.
 
 ## Design
 

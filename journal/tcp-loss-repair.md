@@ -21,7 +21,7 @@ I built only the last two. Every encrypted TLS 1.3 record starts with `17 03 03`
 
 A follow-up is sent only if `TCP_INFO` shows unacknowledged data. Delayed acknowledgements make that true without a loss, so our receivers on the API and the bulk lane acknowledge at once.
 
-`go test -bench RandomLoss -benchtime 3000x ./internal/lossrepair`: 3,000 exchanges, 2% loss, a 200 ms timeout, load average 100.
+`go test -bench RandomLoss -benchtime 3000x ./internal/transport/lossrepair`: 3,000 exchanges, 2% loss, a 200 ms timeout, load average 100.
 
 | Congestion control | Repair | Timeouts | p99 (ms) |
 |---|---|---|---|

@@ -9,14 +9,14 @@ list_packages() {
 }
 imports=$(go list -f '{{.ImportPath}} {{join .TestImports " "}} {{join .XTestImports " "}} ' ./...)
 # Controllers, Open vSwitch or QEMU as processes.
-cluster='testbed/(cluster|ovs|qemu)test'
+cluster='testbed/(cluster|qemu)test|bench/ovstest'
 # Real sockets and real time, within the test process. The view's tests only parse addresses.
 socket=' net(/http)? ' no_socket='testbed/sim|^[^ ]*/view '
 virtual_time='testing/synctest|testbed/simnet'
 # These run on one goroutine, so the race detector would find nothing in their long simulations.
 sequential='^[^ ]*/consensus/(replica|health)'
 # These check the promises' deadlines of 1 and 5 s under load.
-deadline='testbed/(runner|checker|history) '
+deadline='bench/(runner|checker|history) '
 mapfile -t cluster_packages < <(list_packages "$cluster" "testbed/qemutest|$deadline")
 mapfile -t deadline_packages < <(list_packages "$cluster" testbed/qemutest | grep -Fx -f <(list_packages "$deadline"))
 mapfile -t guest_packages < <(list_packages testbed/qemutest)

@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
-	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
+	"github.com/nalora-cloud/holdfast/internal/transport/dial"
+	"github.com/nalora-cloud/holdfast/internal/transport/tcpinfo"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 

@@ -4,7 +4,7 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/nalora-cloud/holdfast/internal/hugepage"
+	"github.com/nalora-cloud/holdfast/internal/platform/hugepage"
 )
 
 // ConfigureFleetRuntime tunes the Go runtime for a process with many agents.

@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/dial"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/transport/dial"
+	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 )
 
 // link performs the I/O of one contact. One goroutine dials and then reads it.

@@ -137,7 +137,7 @@ func isHost(record entry.Record) bool { return record.Kind() == entry.KindHost }
 // bits to known entries, which an earlier release would misread and write to the switch. It rejects a file with this frame instead.
 func encodeFeatureMarker(input *reconcile.Input) []byte {
 	for record := range input.Select(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionLocalPorts }) {
-		if isHost(record) && record.Host().HasGuards {
+		if isHost(record) && record.Host().HasVersion4Flows {
 			return protocol.AppendMessage(nil, &protocol.Hello{SupportedFeatureVersion: 4})
 		}
 	}

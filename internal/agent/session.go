@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/buildinfo"
-	"github.com/nalora-cloud/holdfast/internal/datagram"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 

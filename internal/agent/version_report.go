@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/nalora-cloud/holdfast/internal/durable"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
+	"github.com/nalora-cloud/holdfast/internal/platform/durable"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )

@@ -21,10 +21,10 @@ var (
 	controllerSide = []string{"internal/consensus", "internal/intent", "internal/view", "internal/session", "internal/controller"}
 	agentSide      = []string{"internal/agent", "internal/reconcile", "internal/pipeline", "internal/vswitch", "internal/trace"}
 	// Any other package may be imported by both sides, and so must import neither.
-	aboveBothSides = []string{"cmd", "internal/cli", "internal/testbed"}
+	aboveBothSides = []string{"cmd", "internal/cli", "internal/bench", "internal/testbed"}
 	withoutIO      = []string{
 		"internal/consensus/replica", "internal/consensus/cascade", "internal/consensus/recovery",
-		"internal/consensus/health", "internal/intent", "internal/view", "internal/entry", "internal/sketch", "internal/hashtable", "internal/prefetch",
+		"internal/consensus/health", "internal/intent", "internal/view", "internal/entry", "internal/sketch", "internal/hashtable", "internal/platform/prefetch",
 		"internal/reconcile", "internal/pipeline", "internal/flow", "internal/trace",
 	}
 )
@@ -81,8 +81,11 @@ func TestImportsFollowTheDataFlow(t *testing.T) {
 			return isWithin(edge.file, withoutIO...) && edge.imported != "net/netip" &&
 				isWithin(edge.imported, "net", "os", "syscall", "golang.org/x/sys")
 		},
-		"only the dev and bench commands import the testbed": func(edge importEdge) bool {
-			return isWithin(edge.imported, "internal/testbed") && !isWithin(edge.file, "internal/testbed") &&
+		"only tests import the testbed": func(edge importEdge) bool {
+			return isWithin(edge.imported, "internal/testbed") && !isWithin(edge.file, "internal/testbed")
+		},
+		"only the dev and bench commands import the benchmark": func(edge importEdge) bool {
+			return isWithin(edge.imported, "internal/bench") && !isWithin(edge.file, "internal/bench", "internal/testbed") &&
 				edge.file != "internal/cli/dev.go" && !strings.HasPrefix(edge.file, "internal/cli/bench")
 		},
 		"only main imports the commands": func(edge importEdge) bool {
@@ -100,17 +103,13 @@ func TestImportsFollowTheDataFlow(t *testing.T) {
 
 func TestBinaryLinksNoTestCode(t *testing.T) {
 	const testify = "github.com/stretchr/testify"
-	testOnly := []string{
-		"internal/testbed/planted", "internal/testbed/qemutest", "internal/testbed/clustertest", "internal/testbed/browsertest", "internal/testbed/release",
-		"internal/testbed/knownbug", "internal/testbed/slot",
-		"internal/intent/intenttest", "internal/vswitch/vswitchtest",
-	}
+	testOnly := []string{"internal/testbed", "internal/intent/intenttest", "internal/vswitch/vswitchtest"}
 	for _, name := range testOnly {
 		require.DirExists(t, path.Join("../..", name))
 	}
 	output, err := exec.Command("go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, modulePrefix+"cmd/holdfast").Output()
 	require.NoError(t, err)
-	require.Contains(t, string(output), "internal/testbed/runner", "bench is a command of the product")
+	require.Contains(t, string(output), "internal/bench/runner", "bench is a command of the product")
 	for line := range strings.Lines(strings.ReplaceAll(string(output), modulePrefix, "")) {
 		names := strings.Fields(line)
 		// libovsdb imports testify's assert in client/api_test_model.go, which lacks the suffix of a test file.

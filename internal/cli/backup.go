@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/durable"
+	"github.com/nalora-cloud/holdfast/internal/platform/durable"
 )
 
 type backupResult struct {

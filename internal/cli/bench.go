@@ -17,14 +17,14 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
-	"github.com/nalora-cloud/holdfast/internal/hugepage"
-	"github.com/nalora-cloud/holdfast/internal/testbed/baseline"
-	"github.com/nalora-cloud/holdfast/internal/testbed/report"
-	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
-	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
-	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
-	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
-	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
+	"github.com/nalora-cloud/holdfast/internal/bench/baseline"
+	"github.com/nalora-cloud/holdfast/internal/bench/report"
+	"github.com/nalora-cloud/holdfast/internal/bench/runner"
+	"github.com/nalora-cloud/holdfast/internal/bench/scenario"
+	"github.com/nalora-cloud/holdfast/internal/bench/topology"
+	"github.com/nalora-cloud/holdfast/internal/bench/underlay"
+	"github.com/nalora-cloud/holdfast/internal/bench/workload"
+	"github.com/nalora-cloud/holdfast/internal/platform/hugepage"
 )
 
 // benchFlags holds the flags of bench that runner.Options does not take as they are.

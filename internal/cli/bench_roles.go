@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/benchfleet"
-	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/bench/benchfleet"
+	"github.com/nalora-cloud/holdfast/internal/bench/topology"
 )
 
 func newBenchPrepareCommand() *cobra.Command {

@@ -14,8 +14,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller"
 	"github.com/nalora-cloud/holdfast/internal/controller/goruntime"
 	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
-	"github.com/nalora-cloud/holdfast/internal/fastexit"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/platform/fastexit"
 	"github.com/nalora-cloud/holdfast/internal/session"
 )
 

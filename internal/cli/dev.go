@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
-	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/topology"
 )
 
 const devStartTimeout = 2 * time.Minute

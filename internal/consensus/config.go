@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/nalora-cloud/holdfast/internal/dial"
-	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/dial"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 )
 
 // Config configures a Node.

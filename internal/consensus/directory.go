@@ -10,7 +10,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
-	"github.com/nalora-cloud/holdfast/internal/durable"
+	"github.com/nalora-cloud/holdfast/internal/platform/durable"
 )
 
 const (

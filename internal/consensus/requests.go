@@ -39,7 +39,7 @@ type Proposal struct {
 	// once, or not at all if the node stops.
 	Finish func(Result, error)
 	// Fence may be nil.
-	Fence *Fence
+	Fence *Precondition
 }
 
 // StartProposals is Propose for several independent commands, in one step of
@@ -62,7 +62,7 @@ func (n *Node) StartProposals(proposals []Proposal) {
 func (n *Node) submitProposal(ctx context.Context, proposal *replica.Proposal) (Result, error) {
 	return n.waitForOutcome(ctx, func(finish func(Result, error)) {
 		if n.admitProposal(proposal, finish) {
-			GetFence(ctx).attachTo(proposal)
+			GetPrecondition(ctx).attachTo(proposal)
 			n.submit(func() { n.replica.Propose(proposal) })
 		}
 	})

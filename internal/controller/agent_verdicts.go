@@ -25,7 +25,7 @@ func (c *controller) followSuspects(ctx context.Context) {
 		for _, suspect := range suspects {
 			exported = append(exported, &protocol.Suspect{Name: suspect.Name, IsRecovering: suspect.IsRecovering})
 		}
-		c.hub.SetSuspects(exported, c.canDetectFailures())
+		c.sessionServer.SetSuspects(exported, c.canDetectFailures())
 		if !wait.SleepUntilSignal(ctx, detectionCheckInterval, changed) {
 			return
 		}

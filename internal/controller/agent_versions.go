@@ -19,7 +19,7 @@ const agentVersionsInterval = 250 * time.Millisecond
 
 func (s peerService) ListWitnesses(context.Context, *connect.Request[peerapi.ListWitnessesRequest]) (*connect.Response[peerapi.ListWitnessesResponse], error) {
 	response := &peerapi.ListWitnessesResponse{ClusterId: s.node.GetClusterID()}
-	for hypervisor, report := range s.hub.ListAgentVersionReports() {
+	for hypervisor, report := range s.sessionServer.ListAgentVersionReports() {
 		response.Reports = append(response.Reports,
 			&peerapi.AgentVersionReport{Hypervisor: hypervisor, ReceiptVersion: report.ReceiptVersion, SwitchVersion: report.SwitchVersion})
 	}

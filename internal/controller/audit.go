@@ -19,7 +19,7 @@ const maxAuditedOperations = 16
 // auditCall logs the outcome of a state-changing call with its caller. The record has
 // left the process when auditCall returns, so a crash cannot lose that of an answered call.
 func (c *controller) auditCall(ctx context.Context, method string, err error, details ...slog.Attr) {
-	if fence := consensus.GetFence(ctx); err != nil && fence != nil && fence.IsAdvanced() {
+	if fence := consensus.GetPrecondition(ctx); err != nil && fence != nil && fence.IsAdvanced() {
 		details = append(details, slog.Bool("has_effect", true))
 	} else if apiserver.GetOutcome(err) == apiserver.ReasonConflict {
 		return // The attempt has changed nothing, and is repeated.

@@ -14,10 +14,10 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/process"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
-	"github.com/nalora-cloud/holdfast/internal/testbed/process"
 )
 
 func TestAcknowledgedWritesAreAuditedDespiteAFailedSink(t *testing.T) {

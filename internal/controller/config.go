@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
+	"github.com/nalora-cloud/holdfast/internal/transport/connlimit"
 )
 
 // DefaultMaxConcurrentWrites holds the calls that arrive during a 400 ms

@@ -20,8 +20,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
 	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/controller/statemachine"
-	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/session"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 )
 
 // controller is what the services and the background loops share.
@@ -30,12 +30,12 @@ type controller struct {
 	logger    *slog.Logger
 	startedAt time.Time
 
-	node    *consensus.Node
-	writes  *commit.Pipeline
-	machine *statemachine.Machine
-	hub     *session.Hub
-	api     *apiserver.Server
-	peers   *peers.Clients
+	node          *consensus.Node
+	writes        *commit.Pipeline
+	machine       *statemachine.Machine
+	sessionServer *session.Server
+	api           *apiserver.Server
+	peers         *peers.Clients
 
 	limits       *callLimits
 	sockets      listeners
@@ -102,7 +102,7 @@ func runOnce(ctx context.Context, config Config) error {
 	if c.node == nil {
 		return err
 	}
-	c.hub = session.NewHub(session.Config{
+	c.sessionServer = session.NewServer(session.Config{
 		DatagramSocket: openDatagramSocket(&config, sockets.agent), Egress: egressScheduler,
 		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
 		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.GetHistory, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
@@ -111,7 +111,7 @@ func runOnce(ctx context.Context, config Config) error {
 	c.writes = commit.NewPipeline(commit.Config{
 		Machine: c.machine, StartProposals: c.node.StartProposals, WaitForRead: c.waitForRead, GetReplicaLag: c.node.GetReplicaLag,
 		// The queued calls hold their shares of the write pool, and the rest of it is for the light tenants.
-		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4), GetBacklog: func() time.Duration { return c.hub.GetBacklogAge() },
+		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4), GetBacklog: func() time.Duration { return c.sessionServer.GetBacklogAge() },
 	})
 	c.peers = peers.NewClients(peers.Config{
 		LocalName: config.Name, Local: peerService{c}, Credentials: config.Credentials, DialerAdapter: config.Network.DialerAdapter,
@@ -119,7 +119,7 @@ func runOnce(ctx context.Context, config Config) error {
 	})
 	c.initializePortStatus()
 	c.api = c.newAPIServer()
-	c.machine.Attach(statemachine.Observers{Hub: c.hub, OnSettings: c.applySettings, OnExecutions: c.writes.Scheduler.RecordExecutions})
+	c.machine.Attach(statemachine.Observers{SessionServer: c.sessionServer, OnSettings: c.applySettings, OnExecutions: c.writes.Scheduler.RecordExecutions})
 	close(isAssembled)
 	return errors.Join(c.serve(ctx, sockets), c.node.Close())
 }
@@ -168,7 +168,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 		})
 	}
 	startListener("API", func() error { return c.api.Serve(sockets.api) })
-	startListener("agent", func() error { return c.hub.Serve(running, sockets.agent) })
+	startListener("agent", func() error { return c.sessionServer.Serve(running, sockets.agent) })
 	if sockets.metrics != nil {
 		server := &http.Server{
 			Handler: c.newMonitorHandler(), MaxHeaderBytes: 16 << 10,

@@ -3,7 +3,7 @@ package controller
 import (
 	"net"
 
-	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 )
 
 // openDatagramSocket returns nil if sessions are to use only TCP. Another program may have

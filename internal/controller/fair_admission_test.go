@@ -11,9 +11,9 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
 func putGroup(tenant, id string) *holdfastv1.Operation {

@@ -143,7 +143,7 @@ func (c *controller) describeFeatureVersions(status *holdfastv1.GetStatusRespons
 // listOutdatedAgents describes the agents that this controller has recently
 // refused. They have epoch 0, so a session at any controller takes precedence.
 func (c *controller) listOutdatedAgents() (agents []*holdfastv1.AgentStatus) {
-	for _, agent := range c.hub.ListOutdatedAgents() {
+	for _, agent := range c.sessionServer.ListOutdatedAgents() {
 		agents = append(agents, &holdfastv1.AgentStatus{
 			Hypervisor: agent.Hypervisor, State: agentOutdated, RemoteAddress: agent.Address,
 			BuildVersion: agent.Release.BuildVersion, SupportedFeatureVersion: agent.Release.FeatureVersion,

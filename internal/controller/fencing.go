@@ -19,7 +19,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
-// A maintenance call is checked and proposed under one consensus.Fence. See journal/delayed-maintenance-call.md.
+// A maintenance call is checked and proposed under one consensus.Precondition. See journal/delayed-maintenance-call.md.
 
 const (
 	// maxRepeatedAttemptDuration is the longest attempt that a controller repeats by itself after a conflict.
@@ -83,7 +83,7 @@ func (c *controller) fenceCalls(next connect.UnaryFunc) connect.UnaryFunc {
 				c.auditCall(ctx, path.Base(request.Spec().Procedure), err)
 				return nil, err
 			}
-			fenced, fence := consensus.WithFence(ctx, min(callerFence, index), writtenKeys, []string{getIdentityKey(apiserver.GetCaller(ctx).Text)})
+			fenced, fence := consensus.WithPrecondition(ctx, min(callerFence, index), writtenKeys, []string{getIdentityKey(apiserver.GetCaller(ctx).Text)})
 			response, err := next(fenced, request)
 			if err == nil && !fence.IsAdvanced() {
 				err = c.commitFence(fenced) // A call that has found nothing to change must exclude earlier ones too.

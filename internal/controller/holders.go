@@ -22,7 +22,7 @@ import (
 // may hold an earlier form of it. A transaction that repeats an earlier one
 // affects no switch, so its version alone does not lead to those that lag.
 // It covers the switches that findUnexplainedSwitches does not return afterwards.
-// A switch at earlierFormVersion has no form of the resources that the withdrawals lack. It is math.MaxUint64 unless they have each creation.
+// A switch at earlierFormVersion has no form of the resources that the removals lack. It is math.MaxUint64 unless they have each creation.
 func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference) (holders map[string]bool, earlierFormVersion uint64, err error) {
 	if len(references) > intent.MaxOperations {
 		return nil, 0, newError(connect.CodeInvalidArgument, "resources has %d elements, expected at most %d", len(references), intent.MaxOperations)
@@ -58,8 +58,8 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 		})
 		search.Pending = append(search.Pending, view.ListPartitions(resource, snapshot.GetFeatureVersion())...)
 	}
-	// The withdrawals of an entry are published after its execution.
-	if inspectedVersion > c.machine.Withdrawals.GetVersion() {
+	// The removals of an entry are published after its execution.
+	if inspectedVersion > c.machine.Removals.GetVersion() {
 		if err := c.waitForRead(ctx); err != nil {
 			return nil, 0, err
 		}
@@ -76,32 +76,32 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 	if slices.ContainsFunc(keys, func(key view.ResourceKey) bool { return !isNew[key] }) {
 		return search.Holders, math.MaxUint64, nil
 	}
-	return search.Holders, c.machine.Withdrawals.FindEarlierDeletion(isNew), nil
+	return search.Holders, c.machine.Removals.FindEarlierDeletion(isNew), nil
 }
 
-// searchHolders completes search through the current views and the withdrawals, starting with those of the keys of isLocated.
-// isNew has the resources whose first withdrawal is their creation.
+// searchHolders completes search through the current views and the removals, starting with those of the keys of isLocated.
+// isNew has the resources whose first removal is their creation.
 func (c *controller) searchHolders(search *view.HolderSearch, isLocated map[view.ResourceKey]bool) (isNew map[view.ResourceKey]bool) {
 	isNew = map[view.ResourceKey]bool{}
 	for keys := maps.Clone(isLocated); len(keys)+len(search.Pending) > 0; {
 		// The views come first: an edge that they lose meanwhile is in the log by then.
-		c.hub.FindHolders(search)
+		c.sessionServer.FindHolders(search)
 		for _, partition := range search.Visited {
 			keys[view.ResourceKey(partition)] = true
 		}
-		withdrawals := c.machine.Withdrawals.FindWithdrawals(keys)
+		removals := c.machine.Removals.FindRemovals(keys)
 		keys, search.Visited, search.Pending = map[view.ResourceKey]bool{}, nil, nil
-		for _, withdrawal := range withdrawals {
-			if withdrawal.Resource.GetPartition() == 0 {
-				isLocated[withdrawal.Resource] = true
-				if _, isSeen := isNew[withdrawal.Resource]; !isSeen {
-					isNew[withdrawal.Resource] = withdrawal.Container == view.Creation
+		for _, removal := range removals {
+			if removal.Resource.GetPartition() == 0 {
+				isLocated[removal.Resource] = true
+				if _, isSeen := isNew[removal.Resource]; !isSeen {
+					isNew[removal.Resource] = removal.Container == view.Creation
 				}
 			}
-			if partition := withdrawal.Container.GetPartition(); partition != 0 {
+			if partition := removal.Container.GetPartition(); partition != 0 {
 				search.Pending = append(search.Pending, partition)
-			} else if withdrawal.Container != 0 && withdrawal.Container != view.Creation {
-				keys[withdrawal.Container] = true
+			} else if removal.Container != 0 && removal.Container != view.Creation {
+				keys[removal.Container] = true
 			}
 		}
 	}
@@ -109,7 +109,7 @@ func (c *controller) searchHolders(search *view.HolderSearch, isLocated map[view
 }
 
 // findUnexplainedSwitches returns the hypervisors other than holders that may lack the result of references until they
-// confirm requiredVersion: the oldest one that the withdrawals cover, or that of a tunnel IP, which every switch has.
+// confirm requiredVersion: the oldest one that the removals cover, or that of a tunnel IP, which every switch has.
 func (c *controller) findUnexplainedSwitches(
 	snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference, holders map[string]bool, earlierFormVersion uint64,
 ) (unexplained map[string]bool, requiredVersion uint64) {
@@ -119,10 +119,10 @@ func (c *controller) findUnexplainedSwitches(
 	tunnelVersion := uint64(0)
 	for _, reference := range references {
 		if kind, _ := intent.ParseKind(reference.Kind); kind == intent.KindHypervisor { // findHolders has reported the error.
-			tunnelVersion = max(tunnelVersion, c.machine.Withdrawals.GetRootVersion(reference.Id))
+			tunnelVersion = max(tunnelVersion, c.machine.Removals.GetRootVersion(reference.Id))
 		}
 	}
-	return c.machine.Withdrawals.FindUnexplained(slices.DeleteFunc(listHypervisors(snapshot), func(hypervisor string) bool {
+	return c.machine.Removals.FindUnexplained(slices.DeleteFunc(listHypervisors(snapshot), func(hypervisor string) bool {
 		return holders[hypervisor] || tunnelVersion == 0 && !snapshot.MayHaveHadAgent(hypervisor)
 	}), tunnelVersion, earlierFormVersion)
 }
@@ -142,7 +142,7 @@ func (c *controller) runConfirmationRound(ctx context.Context, version uint64, u
 		if err != nil {
 			return // A later round asks again.
 		}
-		c.machine.Withdrawals.ConfirmVersion(version, response.Msg.Reached)
+		c.machine.Removals.ConfirmVersion(version, response.Msg.Reached)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, hypervisor := range response.Msg.Reached {

@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
-	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
+	"github.com/nalora-cloud/holdfast/internal/transport/connlimit"
 )
 
 const (
@@ -30,7 +30,7 @@ type callLimits struct {
 
 	// These gates each take at most a quarter of the cores, which leaves the rest to replication and deltas.
 	scanGate, compileGate, watchGate *apiserver.Gate
-	// lookupGate and waitGate admit the readers that compete with Apply for the lock of the state machine and of the hub.
+	// lookupGate and waitGate admit the readers that compete with Apply for the lock of the state machine and of the session server.
 	lookupGate, waitGate                *apiserver.Gate
 	verifyGate, listingGate, backupGate *apiserver.Gate
 }
@@ -78,7 +78,7 @@ func getConnectionLimits() (connectionLimits, error) {
 	available := total - min(total*3/8, 2048)
 	api, peer, metrics := min(available/4, 4096), min(available/8, 1024), min(available/16, 256)
 	agent := available - api - peer - metrics
-	// A handshake costs about a millisecond, so each listener gets a quarter of the cores. The hub paces its own.
+	// A handshake costs about a millisecond, so each listener gets a quarter of the cores. The session server paces its own.
 	newLimiter := func() *rate.Limiter { return rate.NewLimiter(rate.Limit(250*min(runtime.GOMAXPROCS(0), 8)), 64) }
 	return connectionLimits{
 		api:     connlimit.Limits{MaxConnections: api, MaxUnprotected: api, MaxProtectedPerIdentity: api / 2, AcceptLimiter: newLimiter()},

@@ -21,9 +21,9 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
 // readMetric returns the value of a metric without labels.

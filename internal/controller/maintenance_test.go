@@ -12,8 +12,8 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/pki"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
 const fleetSize = 40

@@ -3,8 +3,8 @@ package controller
 import (
 	"net"
 
-	"github.com/nalora-cloud/holdfast/internal/datagram"
-	"github.com/nalora-cloud/holdfast/internal/dial"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
+	"github.com/nalora-cloud/holdfast/internal/transport/dial"
 )
 
 // Network opens a controller's sockets. A nil field means the operating

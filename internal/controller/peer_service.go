@@ -41,17 +41,17 @@ func (s peerService) GetReport(ctx context.Context, call *connect.Request[peerap
 	if start := call.Msg.StoppingProcessStart; start != 0 {
 		s.history.RecordPlannedStop(time.Now(), apiserver.GetCaller(ctx).Name, time.Unix(0, start))
 	}
-	hub := s.hub.GetStatistics()
+	sessionServer := s.sessionServer.GetStatistics()
 	report := &peerapi.Report{
 		Status:             s.getLocalStatus(),
-		SwitchWrites:       hub.SwitchWrites,
+		SwitchWrites:       sessionServer.SwitchWrites,
 		TransactionCount:   s.machine.GetStatistics().TransactionCount,
 		ApplyLatencyCounts: s.metrics.GetApplyLatencyCounts(),
 		UnreachableVoters:  s.node.ListUnreachableVoters(),
 		SilentSeeds:        s.node.ListSilentSeeds(),
 	}
-	if hub.Sessions > 0 {
-		report.BacklogAgeMs = new(uint32(s.hub.GetBacklogAge().Milliseconds()))
+	if sessionServer.Sessions > 0 {
+		report.BacklogAgeMs = new(uint32(s.sessionServer.GetBacklogAge().Milliseconds()))
 	}
 	if call.Msg.IncludeAgents {
 		sessions := s.listRefreshedSessions(ctx)
@@ -72,15 +72,15 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(call.Msg.TimeoutMs)*time.Millisecond)
 	defer cancel()
-	response := &peerapi.WaitForSwitchesResponse{Reached: s.hub.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}
+	response := &peerapi.WaitForSwitchesResponse{Reached: s.sessionServer.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}
 	if call.Msg.IncludesEndedSessions {
 		response.Reached = slices.Compact(slices.Sorted(slices.Values(slices.Concat(response.Reached,
-			s.hub.FindFormerlyReached(call.Msg.Version, call.Msg.Hypervisors), s.machine.Withdrawals.FindConfirmed(call.Msg.Version, call.Msg.Hypervisors)))))
+			s.sessionServer.FindFormerlyReached(call.Msg.Version, call.Msg.Hypervisors), s.machine.Removals.FindConfirmed(call.Msg.Version, call.Msg.Hypervisors)))))
 	}
 	if len(response.Reached) < len(call.Msg.Hypervisors) {
-		response.Duplicates = s.hub.FindDuplicates(call.Msg.Hypervisors)
+		response.Duplicates = s.sessionServer.FindDuplicates(call.Msg.Hypervisors)
 	}
-	for _, condition := range s.hub.ListConditions(call.Msg.Hypervisors) {
+	for _, condition := range s.sessionServer.ListConditions(call.Msg.Hypervisors) {
 		response.Conditions = append(response.Conditions, &peerapi.SwitchCondition{
 			Hypervisor: condition.Hypervisor, HoldReason: condition.HoldReason, SwitchError: condition.SwitchError, Health: condition.Health,
 		})
@@ -95,7 +95,7 @@ func (s peerService) QuerySwitches(ctx context.Context, call *connect.Request[pe
 	replies := make([]*protocol.Reply, len(call.Msg.Hypervisors))
 	if call.Msg.MinVersion > 0 {
 		waitContext, cancel := context.WithTimeout(ctx, minVersionTimeout)
-		s.hub.WaitForVersion(waitContext, call.Msg.MinVersion, call.Msg.Hypervisors)
+		s.sessionServer.WaitForVersion(waitContext, call.Msg.MinVersion, call.Msg.Hypervisors)
 		cancel()
 	}
 	var queries errgroup.Group
@@ -117,7 +117,7 @@ func (s peerService) QuerySwitches(ctx context.Context, call *connect.Request[pe
 		queries.Go(func() error {
 			queryContext, cancel := context.WithTimeout(ctx, queryTimeout)
 			defer cancel()
-			reply, err := s.hub.Query(queryContext, hypervisor, newQuery(hypervisor))
+			reply, err := s.sessionServer.Query(queryContext, hypervisor, newQuery(hypervisor))
 			if err != nil {
 				reply = &protocol.Reply{Error: fmt.Sprintf("master %s: %v", s.config.Name, err)}
 			} else if reply.Error == "" && reply.HoldReason == "" && reply.Version < call.Msg.MinVersion {

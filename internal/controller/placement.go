@@ -31,9 +31,9 @@ func (c *controller) applySettings(settings *intent.Settings) {
 			names[identity.Role] = append(names[identity.Role], identity.Name)
 		}
 	}
-	c.hub.SetFeatureVersion(settings.FeatureVersion)
+	c.sessionServer.SetFeatureVersion(settings.FeatureVersion)
 	c.api.SetRevoked(settings.RevokedIdentities)
-	c.hub.SetRevoked(names[pki.RoleAgent])
+	c.sessionServer.SetRevoked(names[pki.RoleAgent])
 	c.node.SetRevoked(names[pki.RoleController])
 	wait.Signal(c.settingsChanged)
 }
@@ -44,7 +44,7 @@ func (c *controller) followMembers(ctx context.Context) {
 	for {
 		membersChanged := c.node.MembersChanged()
 		members := c.node.GetStatus().Members
-		c.hub.SetPlacement(computePlacement(members, c.machine.GetSettings()))
+		c.sessionServer.SetPlacement(computePlacement(members, c.machine.GetSettings()))
 		c.peers.RetainMembers(members)
 		select {
 		case <-membersChanged:

@@ -33,7 +33,7 @@ type portStatusState struct {
 }
 
 func (c *controller) initializePortStatus() {
-	c.ports.publisher = portstatus.NewPublisher(c.hub.ListSessions)
+	c.ports.publisher = portstatus.NewPublisher(c.sessionServer.ListSessions)
 	c.ports.source = portstatus.Source{
 		Feed: c.machine.Feed, Tracker: &c.ports.tracker, ShareSnapshot: c.machine.ShareSnapshot,
 		RefreshTracker: func() { c.refreshSwitchStates(listHypervisors) }, WaitForRead: c.waitForRead,
@@ -56,7 +56,7 @@ func (s peerService) ListSwitchStates(ctx context.Context, call *connect.Request
 	}
 	ctx, cancel := context.WithTimeout(ctx, awaitedReportTimeout)
 	defer cancel()
-	s.hub.WaitForVersion(ctx, call.Msg.AwaitedVersion, call.Msg.AwaitedHypervisors)
+	s.sessionServer.WaitForVersion(ctx, call.Msg.AwaitedVersion, call.Msg.AwaitedHypervisors)
 	return connect.NewResponse(s.ports.publisher.ListChanges(call.Msg)), nil
 }
 

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/pki"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
 func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {

@@ -52,11 +52,11 @@ type progressTracker struct {
 
 func (c *controller) sampleProgress(ctx context.Context) {
 	go c.forgetRenewedCallers(ctx)
-	status, sessions := c.node.GetStatus(), c.hub.ListSessions()
+	status, sessions := c.node.GetStatus(), c.sessionServer.ListSessions()
 	c.progress.record(time.Now(), status.AppliedIndex, status.CommitIndex, sessions)
 	for _, info := range sessions {
 		if !info.DuplicateIdentity {
-			c.machine.Withdrawals.ConfirmVersion(info.Version, []string{info.Hypervisor})
+			c.machine.Removals.ConfirmVersion(info.Version, []string{info.Hypervisor})
 		}
 	}
 }
@@ -110,7 +110,7 @@ func (p *progressTracker) classifyAgent(now time.Time, info session.Info, stalen
 
 // listRefreshedSessions first asks the agents that have returned with an old version for a report. Their next one can be a second away.
 func (c *controller) listRefreshedSessions(ctx context.Context) []session.Info {
-	sessions := c.hub.ListSessions()
+	sessions := c.sessionServer.ListSessions()
 	var returned []string
 	for _, info := range sessions {
 		if info.ReturnLag > staleAfter && info.HoldReason == "" && info.SwitchError == "" && info.UnreachedEpochAge <= staleAfter {
@@ -122,8 +122,8 @@ func (c *controller) listRefreshedSessions(ctx context.Context) []session.Info {
 	}
 	ctx, cancel := context.WithTimeout(ctx, returnReportTimeout)
 	defer cancel()
-	c.hub.WaitForVersion(ctx, 1, returned) // An agent reports version 0 until its switch has the snapshot.
-	return c.hub.ListSessions()
+	c.sessionServer.WaitForVersion(ctx, 1, returned) // An agent reports version 0 until its switch has the snapshot.
+	return c.sessionServer.ListSessions()
 }
 
 // listLocalAgents describes the agents that this controller masters, or refuses as outdated.

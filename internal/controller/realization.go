@@ -115,9 +115,9 @@ func (s intentService) repeatWaitRounds(ctx context.Context, deadline time.Time,
 }
 
 // findAffectedHypervisors returns every registered hypervisor for a version
-// that is older than the hub's history. The result includes the registered holders.
+// that is older than the session server's history. The result includes the registered holders.
 func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, request *holdfastv1.WaitForVersionRequest, holders map[string]bool) map[string]bool {
-	hypervisors, known := s.hub.GetAffectedHypervisors(request.Version)
+	hypervisors, known := s.sessionServer.GetAffectedHypervisors(request.Version)
 	if request.OnlyResources {
 		hypervisors, known = nil, true
 	}
@@ -157,7 +157,7 @@ func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging
 			delete(lagging, hypervisor)
 		}
 		health.record(hypervisors, response.Msg.Conditions)
-		s.machine.Withdrawals.ConfirmVersion(version, response.Msg.Reached)
+		s.machine.Removals.ConfirmVersion(version, response.Msg.Reached)
 		for _, hypervisor := range response.Msg.Reached {
 			if health.canForward(hypervisor) {
 				delete(lagging, hypervisor)

@@ -19,7 +19,7 @@ func (c *controller) waitForRead(ctx context.Context) error {
 	return nil
 }
 
-// proposeAcquire is session.Config.ProposeAcquire. The hub learns the outcomes from Publish.
+// proposeAcquire is session.Config.ProposeAcquire. The session server learns the outcomes from Publish.
 func (c *controller) proposeAcquire(ctx context.Context, requests []session.Acquire) error {
 	// sessionStartBytes estimates a handshake and the snapshot that follows the grant.
 	const sessionStartBytes = 128 << 10

@@ -30,7 +30,7 @@ const (
 // serving meanwhile.
 func (c *controller) handOver(ctx context.Context) {
 	c.stopping.Store(true)
-	c.logger.Info("handing over before shutdown", "agents", c.hub.GetStatistics().Sessions)
+	c.logger.Info("handing over before shutdown", "agents", c.sessionServer.GetStatistics().Sessions)
 	c.resignLeadership(ctx)
 	c.handOverAgents(ctx)
 	checkpointContext, cancel := context.WithTimeout(ctx, finalCheckpointTimeout)
@@ -84,8 +84,8 @@ func (c *controller) handOverAgents(ctx context.Context) {
 			cancel()
 		}
 	})
-	if c.hub.Drain(ctx) != nil {
-		c.logger.Warn("stopping with agents that found no other master", "agents", c.hub.GetStatistics().Sessions)
+	if c.sessionServer.Drain(ctx) != nil {
+		c.logger.Warn("stopping with agents that found no other master", "agents", c.sessionServer.GetStatistics().Sessions)
 	}
 }
 

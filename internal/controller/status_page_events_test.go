@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/browsertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
 type pageHistory struct {

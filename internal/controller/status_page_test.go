@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/browsertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
 // statusFacts is what both the page and the command show. The lag is left out, because it changes between two readings.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
 // The leader finds the damage when an empty member needs its old entries.

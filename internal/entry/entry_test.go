@@ -28,7 +28,7 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 		Rule{Egress: true, Protocol: ProtocolUDP, Port: 65535, PortPrefixLength: 16, RemoteCIDR: Prefix{ip, 32}},
 		Rule{Protocol: ProtocolTCP, Port: 32768, PortPrefixLength: 1, RemoteGroup: number, RemoteGroupIndex: MaxGroupIndex},
 		Rule{Protocol: ProtocolICMP, PortPrefixLength: 16}, Rule{Egress: true, Protocol: ProtocolSCTP, Port: 1, PortPrefixLength: 16},
-		Rule{Protocol: ProtocolTCP, PortPrefixLength: 1, HasGuards: true}, Rule{RemoteGroup: number, RemoteGroupIndex: MaxGroupIndex, HasGuards: true},
+		Rule{Protocol: ProtocolTCP, PortPrefixLength: 1, HasVersion4Flows: true}, Rule{RemoteGroup: number, RemoteGroupIndex: MaxGroupIndex, HasVersion4Flows: true},
 		Rule{Protocol: ProtocolNumbered, Detail: 255}, Rule{Protocol: ProtocolICMPType}, Rule{Protocol: ProtocolICMPCode, Detail: 65535})
 	checkRoundTrip(t, KindConjunction, Entry.Conjunction, Conjunction{number, MaxGroupIndex})
 	checkRoundTrip(t, KindMember, Entry.Member, Member{ip, number, MaxGroupIndex, false, true}, Member{ip, number, MaxGroupIndex, true, false})
@@ -52,7 +52,7 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindAddressCandidate, Entry.AddressCandidate, AddressCandidate{mac, 255, Prefix{ip, 32}, false}, AddressCandidate{mac, 0, Prefix{}, true})
 	checkRoundTrip(t, KindMigrationCopy, Entry.MigrationCopy, MigrationCopy{}, MigrationCopy{MACLocation{mac, ip, number}, true, true})
 	checkRoundTrip(t, KindPortMigration, Entry.PortMigration, PortMigration{MaxSlot, MaxNetwork, mac, true, false}, PortMigration{IsProvider: true})
-	checkRoundTrip(t, KindProvider, Entry.Provider, Provider{HashPhysicalNetwork("public"), 4094, false}, Provider{VLAN: 4094, HasGuards: true})
+	checkRoundTrip(t, KindProvider, Entry.Provider, Provider{HashPhysicalNetwork("public"), 4094, false}, Provider{VLAN: 4094, HasVersion4Flows: true})
 	checkRoundTrip(t, KindFloatingIP, Entry.FloatingIP, FloatingIP{MaxNetwork, ip, MaxNetwork, ip, false}, FloatingIP{MaxNetwork, ip, MaxNetwork, ip, true})
 }
 

@@ -27,13 +27,13 @@ type Host struct {
 	TunnelIP IP
 	// HasServices adds the static flows of feature version 3.
 	HasServices bool
-	// HasGuards adds those of feature version 4.
-	HasGuards bool
+	// HasVersion4Flows adds those of feature version 4.
+	HasVersion4Flows bool
 }
 
 // Encode returns the entry.
 func (h Host) Encode() Entry {
-	return newExtendedEntry(KindHost, 0, encodeBool(h.HasGuards)<<33|encodeBool(h.HasServices)<<32|uint64(h.TunnelIP))
+	return newExtendedEntry(KindHost, 0, encodeBool(h.HasVersion4Flows)<<33|encodeBool(h.HasServices)<<32|uint64(h.TunnelIP))
 }
 
 // Host decodes an entry of KindHost.
@@ -59,13 +59,13 @@ type PortZone struct {
 	IsForeign bool
 	// IsInProvider is set, from feature version 4, for a port in a provider network.
 	IsInProvider bool
-	// HasGuards is set from feature version 4: a further meter limits the port's ARP.
-	HasGuards bool
+	// HasVersion4Flows is set from feature version 4: a further meter limits the port's ARP.
+	HasVersion4Flows bool
 }
 
 // Encode returns the entry.
 func (p PortZone) Encode() Entry {
-	return newExtendedEntry(KindPortZone, uint64(p.Slot), encodeBool(p.HasGuards)<<3|encodeBool(p.IsInProvider)<<2|encodeBool(p.IsForeign)<<1|encodeBool(p.HasMeter))
+	return newExtendedEntry(KindPortZone, uint64(p.Slot), encodeBool(p.HasVersion4Flows)<<3|encodeBool(p.IsInProvider)<<2|encodeBool(p.IsForeign)<<1|encodeBool(p.HasMeter))
 }
 
 // PortZone decodes an entry of KindPortZone.

@@ -260,8 +260,8 @@ type Rule struct {
 	RemoteCIDR       Prefix
 	RemoteGroup      uint32
 	RemoteGroupIndex uint16
-	// HasGuards selects the flow of feature version 4. Encode omits it where that equals the earlier flow.
-	HasGuards bool
+	// HasVersion4Flows selects the flow of feature version 4. Encode omits it where that equals the earlier flow.
+	HasVersion4Flows bool
 }
 
 // SelectsZero reports whether the rule admits destination port 0 or ICMP type 0, but not all ports or types.
@@ -284,8 +284,8 @@ func (r Rule) Encode() Entry {
 		ports = uint64(r.Detail)
 	}
 	key := uint64(r.Protocol>>2)<<58 | encodeBool(r.Egress)<<57 | uint64(r.Protocol&3)<<55 | ports<<38 | remote.encode()
-	hasGuards := r.HasGuards && (r.RemoteGroupIndex >= GroupBlockSize || r.SelectsZero())
-	return newEntry(KindRule, key, encodeBool(hasGuards)<<16|uint64(r.RemoteGroupIndex))
+	hasVersion4Flows := r.HasVersion4Flows && (r.RemoteGroupIndex >= GroupBlockSize || r.SelectsZero())
+	return newEntry(KindRule, key, encodeBool(hasVersion4Flows)<<16|uint64(r.RemoteGroupIndex))
 }
 
 // Rule decodes an entry of KindRule.
@@ -297,7 +297,7 @@ func (e Entry) Rule() Rule {
 		Port:             uint16(ports & (ports - 1) >> 1),
 		PortPrefixLength: uint8(16 - bits.TrailingZeros32(ports|1<<16)),
 		RemoteGroupIndex: uint16(e.Value),
-		HasGuards:        e.Value>>16 == 1,
+		HasVersion4Flows: e.Value>>16 == 1,
 	}
 	if rule.Protocol >= ProtocolNumbered {
 		rule.Detail, rule.Port, rule.PortPrefixLength = uint16(ports), 0, 0
@@ -330,16 +330,16 @@ type Member struct {
 	IP         IP
 	Tenant     uint32
 	GroupIndex uint16
-	// HasGuards is as in a Rule.
-	HasGuards bool
+	// HasVersion4Flows is as in a Rule.
+	HasVersion4Flows bool
 	// IsInProvider is set, from feature version 4, if the port is in a provider network. Only then can its packets arrive at a floating IP.
 	IsInProvider bool
 }
 
 // Encode returns the entry.
 func (m Member) Encode() Entry {
-	hasGuards := m.HasGuards && m.GroupIndex >= GroupBlockSize
-	return newEntry(KindMember, encodeBool(m.IsInProvider)<<32|uint64(m.IP), encodeBool(hasGuards)<<48|uint64(m.GroupIndex)<<32|uint64(m.Tenant))
+	hasVersion4Flows := m.HasVersion4Flows && m.GroupIndex >= GroupBlockSize
+	return newEntry(KindMember, encodeBool(m.IsInProvider)<<32|uint64(m.IP), encodeBool(hasVersion4Flows)<<48|uint64(m.GroupIndex)<<32|uint64(m.Tenant))
 }
 
 // Member decodes an entry of KindMember.

@@ -11,13 +11,13 @@ type Provider struct {
 	PhysicalNetwork NameHash
 	// VLAN is 0 for untagged frames.
 	VLAN uint16
-	// HasGuards selects the flows of feature version 4.
-	HasGuards bool
+	// HasVersion4Flows selects the flows of feature version 4.
+	HasVersion4Flows bool
 }
 
 // Encode returns the entry.
 func (p Provider) Encode() Entry {
-	return newExtendedEntry(KindProvider, encodeBool(p.HasGuards)<<48|uint64(p.VLAN)<<32|uint64(p.PhysicalNetwork.High), p.PhysicalNetwork.Low)
+	return newExtendedEntry(KindProvider, encodeBool(p.HasVersion4Flows)<<48|uint64(p.VLAN)<<32|uint64(p.PhysicalNetwork.High), p.PhysicalNetwork.Low)
 }
 
 // Provider decodes an entry of KindProvider.
@@ -34,13 +34,13 @@ type FloatingIP struct {
 	IP          IP
 	PortNetwork uint32
 	PortIP      IP
-	// HasGuards adds the flows of feature version 4.
-	HasGuards bool
+	// HasVersion4Flows adds the flows of feature version 4.
+	HasVersion4Flows bool
 }
 
 // Encode returns the entry.
 func (f FloatingIP) Encode() Entry {
-	return newExtendedEntry(KindFloatingIP, uint64(f.Network)<<32|uint64(f.IP), encodeBool(f.HasGuards)<<56|uint64(f.PortNetwork)<<32|uint64(f.PortIP))
+	return newExtendedEntry(KindFloatingIP, uint64(f.Network)<<32|uint64(f.IP), encodeBool(f.HasVersion4Flows)<<56|uint64(f.PortNetwork)<<32|uint64(f.PortIP))
 }
 
 // FloatingIP decodes an entry of KindFloatingIP.

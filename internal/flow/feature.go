@@ -8,7 +8,7 @@ import (
 type feature struct {
 	// staticRules are in every table whose entry.Host has HasServices.
 	staticRules []Rule
-	// isGuard makes them need HasGuards as well.
+	// isGuard makes them need HasVersion4Flows as well.
 	isGuard   bool
 	templates map[shape]template
 	entries   map[entry.Kind]entryDeclaration
@@ -52,9 +52,9 @@ var templates, entryDeclarations = func() (templates [256]template, declarations
 	return templates, declarations
 }()
 
-func appendFeatureStatic(flows []Flow, hasGuards bool) []Flow {
+func appendFeatureStatic(flows []Flow, hasVersion4Flows bool) []Flow {
 	for featureIndex, declared := range features {
-		if declared.isGuard && !hasGuards {
+		if declared.isGuard && !hasVersion4Flows {
 			continue
 		}
 		for index := range declared.staticRules {

@@ -70,14 +70,14 @@ var floatingIPFeature = feature{
 				floating := record.FloatingIP()
 				outer, inner := packWords(floating.Network, uint32(floating.IP)), packWords(floating.PortNetwork, uint32(floating.PortIP))
 				neighbor := entry.Neighbor{IP: floating.IP, MAC: entry.GetFloatingMAC(floating.IP)}
-				if floating.HasGuards {
+				if floating.HasVersion4Flows {
 					neighbor.Role = entry.RoleBound // It outranks a pair for that single address.
 				}
 				flows := flowList{
 					newFlow(shapeFloatingOutbound, inner, 0, outer), newFlow(shapeFloatingInbound, outer, 0, inner), newFlow(shapeFloatingARP, outer, 0, 0),
 					NewNeighbor(floating.Network, neighbor),
 				}
-				if floating.HasGuards {
+				if floating.HasVersion4Flows {
 					appendFragmentTranslation(flows[:4], floating)
 				}
 				return flows

@@ -10,8 +10,8 @@ import (
 // priorityProvider is above that of a virtual prefix, whose other addresses may be on the physical network.
 const priorityProvider = priorityVirtualPrefix + 1
 
-// guardsBit, in the Value of a flow, stands for the HasGuards of an entry.Provider.
-const guardsBit = 1 << 48
+// version4FlowsBit, in the Value of a flow, stands for the HasVersion4Flows of an entry.Provider.
+const version4FlowsBit = 1 << 48
 
 var matchFromProvider = matchExact(RegisterOrigin, originProvider)
 
@@ -22,8 +22,8 @@ func AppendProvider(flows []Flow, network uint32, provider entry.Provider, port 
 		flows = append(flows, newFlow(shapeProviderARPInput, 0, segment, scope))
 	}
 	var guards uint64
-	if provider.HasGuards {
-		guards = guardsBit
+	if provider.HasVersion4Flows {
+		guards = version4FlowsBit
 	}
 	return append(flows, newFlow(shapeProviderInput, 0, segment, scope), newFlow(shapeProviderOutput, scope, 0, guards|segment),
 		newFlow(shapeProviderNeighbor, scope, 0, 0), newFlow(shapeProviderARP, scope, 0, guards), newFlow(shapeProviderResolved, scope, 0, 0))
@@ -92,13 +92,13 @@ var providerFeature = feature{
 			return Rule{TableClassify, priorityNormal + 2, slices.Concat([]Match{matchARP}, matchSegment(segment), []Match{matchARPRequest}), enterProviderNetwork(network)}
 		},
 		shapeProviderOutput: func(network, _, value uint64) Rule {
-			vlan, port := unpackWords(value &^ guardsBit)
+			vlan, port := unpackWords(value &^ version4FlowsBit)
 			actions := []Action{Output{uint32(port)}}
 			if vlan != 0 {
 				// A VRRP advertisement may have further receivers.
 				actions = []Action{PushVLAN{}, SetField{FieldVLAN, VLANPresent | vlan}, Output{uint32(port)}, PopVLAN{}}
 			}
-			if value&guardsBit != 0 {
+			if value&version4FlowsBit != 0 {
 				actions = append([]Action{Resubmit{TablePhysicalSource}}, actions...)
 			}
 			return Rule{TableRemoteSwitch, priorityOverride, []Match{matchExact(RegisterNetwork, network)}, actions}

@@ -33,8 +33,8 @@ func newLaterFragmentRule(protocol uint64) Rule {
 //
 // Open vSwitch keeps the flows of one match in a list, so the time to write them is quadratic. A match on those bits gives
 // each block of groups its own lists. The blocks share their priorities, because a lookup visits every list once per priority.
-func splitGroupIndex(index uint16, hasGuards bool) (priorityOffset uint16, blockMask uint64) {
-	if !hasGuards {
+func splitGroupIndex(index uint16, hasVersion4Flows bool) (priorityOffset uint16, blockMask uint64) {
+	if !hasVersion4Flows {
 		return index, 0
 	}
 	return index % entry.GroupBlockSize, uint64(index/entry.GroupBlockSize) << 1

@@ -105,7 +105,7 @@ func AppendHost(flows []Flow, host entry.Host) []Flow {
 	}
 	if host.HasServices {
 		tunnelIP := uint64(host.TunnelIP)
-		flows = append(appendFeatureStatic(flows, host.HasGuards), newFlow(shapeTunnelARP, 0, tunnelIP, 0), newFlow(shapeOwnCopy, 0, tunnelIP, 0), newFlow(shapeTunnelCopy, 0, 0, tunnelIP))
+		flows = append(appendFeatureStatic(flows, host.HasVersion4Flows), newFlow(shapeTunnelARP, 0, tunnelIP, 0), newFlow(shapeOwnCopy, 0, tunnelIP, 0), newFlow(shapeTunnelCopy, 0, 0, tunnelIP))
 	}
 	return append(flows, newFlow(shapeTunnelDestination, 0, uint64(host.TunnelIP), 0), newFlow(shapeTunnelOutput, 0, 0, uint64(host.TunnelIP)))
 }
@@ -122,7 +122,7 @@ func AppendPortZone(flows []Flow, zone entry.PortZone) []Flow {
 	if zone.HasMeter {
 		flows = append(flows, newFlow(shapePortAgent, uint64(zone.Slot), 0, 0))
 	}
-	if zone.HasGuards {
+	if zone.HasVersion4Flows {
 		flows = append(flows, newFlow(shapePortARPInput, uint64(zone.Slot), 0, 0))
 	}
 	if zone.IsInProvider {

@@ -350,7 +350,7 @@ func expandMember(table Table, group uint32, member entry.Member) Rule {
 	if member.IsInProvider {
 		matches[len(matches)-1].Mask = 1<<outsideTenantShift - 1
 	}
-	index, blockMask := splitGroupIndex(member.GroupIndex, member.HasGuards)
+	index, blockMask := splitGroupIndex(member.GroupIndex, member.HasVersion4Flows)
 	return Rule{table, priorityConjunctionBase + index, appendRuleContext(matches, blockMask), []Action{Conjunction{group, 1, 2}}}
 }
 
@@ -370,8 +370,8 @@ func expandRule(group uint64, rule entry.Rule) Rule {
 	}
 	matches = appendPrefix(matches, FieldConntrackDestinationPort, uint64(rule.Port), rule.PortPrefixLength)
 	matches = append(matches, matchIPv4, matchExact(RegisterGroup, group))
-	index, contextMask := splitGroupIndex(rule.RemoteGroupIndex, rule.HasGuards)
-	if rule.HasGuards && rule.SelectsZero() {
+	index, contextMask := splitGroupIndex(rule.RemoteGroupIndex, rule.HasVersion4Flows)
+	if rule.HasVersion4Flows && rule.SelectsZero() {
 		contextMask |= contextUnknownPort
 	}
 	matches = appendRuleContext(matches, contextMask)

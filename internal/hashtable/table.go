@@ -10,7 +10,7 @@ import (
 	"math/rand/v2"
 	"unsafe"
 
-	"github.com/nalora-cloud/holdfast/internal/prefetch"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 )
 
 // Key is the set of key types. The zero key marks an empty slot and cannot be stored.

@@ -2,7 +2,7 @@ package intent
 
 import (
 	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
-	"github.com/nalora-cloud/holdfast/internal/prefetch"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 )
 
 // This file loads the pages that operations will need into the CPU cache, with

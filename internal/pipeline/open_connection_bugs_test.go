@@ -64,7 +64,7 @@ func TestAnnouncementsOfTwoTenantsHaveSeparateMeters(t *testing.T) {
 		records := topology.getRecords(1)
 		for index, record := range records {
 			if record.Kind() == entry.KindHost {
-				records[index].Entry = entry.Host{TunnelIP: getTunnelIP(1), HasServices: true, HasGuards: true}.Encode()
+				records[index].Entry = entry.Host{TunnelIP: getTunnelIP(1), HasServices: true, HasVersion4Flows: true}.Encode()
 			}
 		}
 		device, ip := trace.NewSwitch(pipeline.New().Compile(slices.Values(records))), parseIP("10.0.1.100")

@@ -20,44 +20,44 @@ const (
 )
 
 // getSessionLimit returns the number of sessions at which the controller is full. The caller holds mutex.
-func (h *Hub) getSessionLimit(status *protocol.Status) int {
+func (srv *Server) getSessionLimit(status *protocol.Status) int {
 	var ownWeight, totalWeight float64
-	for _, controller := range h.placement {
+	for _, controller := range srv.placement {
 		switch {
-		case controller.Name == h.config.Name:
+		case controller.Name == srv.config.Name:
 			ownWeight, totalWeight = controller.Weight, totalWeight+controller.Weight
 		case !status.IsSuspected(controller.Name):
 			totalWeight += controller.Weight
 		}
 	}
-	if h.store == nil || ownWeight == 0 {
+	if srv.store == nil || ownWeight == 0 {
 		return spareSessionCount
 	}
-	return spareSessionCount + int(shareFactor*ownWeight/totalWeight*float64(h.store.GetHypervisorCount()))
+	return spareSessionCount + int(shareFactor*ownWeight/totalWeight*float64(srv.store.GetHypervisorCount()))
 }
 
-func (h *Hub) hasRoom(status *protocol.Status) bool {
-	return len(h.sessions)+len(h.acquiring) < h.getSessionLimit(status)
+func (srv *Server) hasRoom(status *protocol.Status) bool {
+	return len(srv.sessions)+len(srv.acquiring) < srv.getSessionLimit(status)
 }
 
 // keepsUp reports whether the controller is current, and sends its present agents' changes in time.
-func (h *Hub) keepsUp() bool {
-	return !h.isLagging() && h.sender.unsentAge < protocol.LagLimit && h.config.Egress.GetStatistics().WaitingCount < spareSessionCount
+func (srv *Server) keepsUp() bool {
+	return !srv.isLagging() && srv.sender.unsentAge < protocol.LagLimit && srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount
 }
 
 // admitSession returns nil if the controller takes one more session. A full one still takes agents that have found no
 // other, one batch of Acquires at a time, but only while it keeps up. The caller holds mutex.
-func (h *Hub) admitSession(hello *protocol.Hello) *protocol.Refusal {
+func (srv *Server) admitSession(hello *protocol.Hello) *protocol.Refusal {
 	if len(hello.Hypervisor) > protocol.MaxHypervisorLength {
 		return &protocol.Refusal{
 			Reason: protocol.Refusal_REASON_INVALID,
 			Detail: fmt.Sprintf("the hypervisor's name has %d bytes, expected at most %d", len(hello.Hypervisor), protocol.MaxHypervisorLength),
 		}
 	}
-	if h.hasRoom(h.verdicts.Load()) || h.sessions[hello.Hypervisor] != nil {
+	if srv.hasRoom(srv.verdicts.Load()) || srv.sessions[hello.Hypervisor] != nil {
 		return nil
 	}
-	if hello.LastResort && h.keepsUp() && len(h.acquiring) < maxAcquireBatchSize {
+	if hello.LastResort && srv.keepsUp() && len(srv.acquiring) < maxAcquireBatchSize {
 		return nil
 	}
 	return &protocol.Refusal{

@@ -25,41 +25,43 @@ type versionReportTable struct {
 	byHypervisor map[string]AgentVersionReport
 }
 
-func (h *Hub) getHistoryID(version uint64) loghistory.ID { return h.config.GetHistory().GetID(version) }
+func (srv *Server) getHistoryID(version uint64) loghistory.ID {
+	return srv.config.GetHistory().GetID(version)
+}
 
 // recordVersionReport keeps the receipt in probe while the controller lags. Only a cluster without a leader needs it.
-func (h *Hub) recordVersionReport(hypervisor string, probe *protocol.Probe) {
-	if len(probe.Receipt) == 0 || !h.isLagging() {
+func (srv *Server) recordVersionReport(hypervisor string, probe *protocol.Probe) {
+	if len(probe.Receipt) == 0 || !srv.isLagging() {
 		return
 	}
-	version, isValid := h.config.GetHistory().VerifyReceipt(h.config.GetClusterID(), probe.Receipt)
+	version, isValid := srv.config.GetHistory().VerifyReceipt(srv.config.GetClusterID(), probe.Receipt)
 	if !isValid {
 		return
 	}
-	h.versionReports.mutex.Lock()
-	defer h.versionReports.mutex.Unlock()
-	h.versionReports.byHypervisor[hypervisor] = AgentVersionReport{version, probe.SwitchVersion, time.Now()}
+	srv.versionReports.mutex.Lock()
+	defer srv.versionReports.mutex.Unlock()
+	srv.versionReports.byHypervisor[hypervisor] = AgentVersionReport{version, probe.SwitchVersion, time.Now()}
 }
 
 // ListAgentVersionReports returns the receipts that agents have recently presented here, by hypervisor.
-func (h *Hub) ListAgentVersionReports() map[string]AgentVersionReport {
-	h.versionReports.mutex.Lock()
-	defer h.versionReports.mutex.Unlock()
-	maps.DeleteFunc(h.versionReports.byHypervisor, func(_ string, report AgentVersionReport) bool {
+func (srv *Server) ListAgentVersionReports() map[string]AgentVersionReport {
+	srv.versionReports.mutex.Lock()
+	defer srv.versionReports.mutex.Unlock()
+	maps.DeleteFunc(srv.versionReports.byHypervisor, func(_ string, report AgentVersionReport) bool {
 		return time.Since(report.presentedAt) > versionReportLifetime
 	})
-	return maps.Clone(h.versionReports.byHypervisor)
+	return maps.Clone(srv.versionReports.byHypervisor)
 }
 
-// fillReceipt adds the receipt for the views' version, unless c has it already. The caller holds Hub.mutex.
+// fillReceipt adds the receipt for the views' version, unless c has it already. The caller holds Server.mutex.
 func (c *connection) fillReceipt(status *protocol.Status) {
-	h := c.hub
-	if c.receiptVersion == h.store.GetVersion() {
+	srv := c.server
+	if c.receiptVersion == srv.store.GetVersion() {
 		return
 	}
-	c.receiptVersion = h.store.GetVersion()
-	if loghistory.GetReceiptVersion(h.receipt) != c.receiptVersion {
-		h.receipt = h.config.GetHistory().IssueReceipt(h.clusterID, c.receiptVersion)
+	c.receiptVersion = srv.store.GetVersion()
+	if loghistory.GetReceiptVersion(srv.receipt) != c.receiptVersion {
+		srv.receipt = srv.config.GetHistory().IssueReceipt(srv.clusterID, c.receiptVersion)
 	}
-	status.Receipt, status.SessionCount = h.receipt, uint32(len(h.sessions))
+	status.Receipt, status.SessionCount = srv.receipt, uint32(len(srv.sessions))
 }

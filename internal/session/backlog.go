@@ -8,9 +8,9 @@ import (
 // GetBacklogAge returns how long the oldest change that a session has not been sent, or that its switch has not applied, has
 // waited, as of at most protocol.HeartbeatInterval ago. It is the 90th percentile over the live sessions with a snapshot, so a few
 // slow agents do not raise it. A switch's delay is that at its last report, which comes once a second. It takes no lock.
-func (h *Hub) GetBacklogAge() time.Duration { return time.Duration(h.sender.backlogAge.Load()) }
+func (srv *Server) GetBacklogAge() time.Duration { return time.Duration(srv.sender.backlogAge.Load()) }
 
-// lagState dates a session's backlog. Hub.mutex guards it.
+// lagState dates a session's backlog. Server.mutex guards it.
 type lagState struct {
 	// transferStart is when the current large delta was first queued, and is zero during a snapshot.
 	transferStart time.Time
@@ -52,7 +52,7 @@ func (c *connection) getUnsentSince() time.Time {
 	return c.scheduledTime
 }
 
-// measureBacklog requires Hub.mutex.
+// measureBacklog requires Server.mutex.
 func (s *sender) measureBacklog(now time.Time) {
 	s.backlogAges, s.unsentAges = s.backlogAges[:0], s.unsentAges[:0]
 	for _, c := range s.connections {

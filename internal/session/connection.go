@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nalora-cloud/holdfast/internal/connlimit"
-	"github.com/nalora-cloud/holdfast/internal/datagram"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/transport/connlimit"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
+	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/view"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -40,7 +40,7 @@ const (
 
 // connection is one agent's connection, which carries at most one session.
 type connection struct {
-	hub *Hub
+	server *Server
 	// ctx ends with the connection.
 	ctx        context.Context
 	hypervisor string
@@ -63,7 +63,7 @@ type connection struct {
 	roundNumber   uint64
 	standby       standbyState
 
-	// Hub.mutex guards the following fields.
+	// Server.mutex guards the following fields.
 	state       state
 	subscriber  *view.Subscriber
 	sentVersion uint64
@@ -112,7 +112,7 @@ type connection struct {
 	queryID     uint64
 }
 
-func (h *Hub) serveConnection(ctx context.Context, raw net.Conn) {
+func (srv *Server) serveConnection(ctx context.Context, raw net.Conn) {
 	transport := newQueuedConn(raw)
 	defer transport.Close()
 	ctx, cancel := context.WithCancel(ctx)
@@ -120,20 +120,20 @@ func (h *Hub) serveConnection(ctx context.Context, raw net.Conn) {
 	context.AfterFunc(ctx, func() { transport.Close() })
 	repair := lossrepair.Wrap(transport)
 	c := &connection{
-		hub: h, ctx: ctx, address: raw.RemoteAddr().String(), transport: transport, repair: repair, tls: tls.Server(repair, h.tlsConfig),
+		server: srv, ctx: ctx, address: raw.RemoteAddr().String(), transport: transport, repair: repair, tls: tls.Server(repair, srv.tlsConfig),
 		probe: &protocol.Probe{}, lastProbe: time.Now(), querySlot: semaphore.NewWeighted(1),
 	}
 	err := c.register()
 	if err == nil {
 		connlimit.Protect(raw, c.hypervisor)
-		defer h.config.Credentials.WatchPeer(c.tls.ConnectionState(), cancel)()
+		defer srv.config.Credentials.WatchPeer(c.tls.ConnectionState(), cancel)()
 		err = c.readFrames()
 		c.unregister()
 	}
 	// Agents close connections in the normal course of a handover.
 	var networkError net.Error
 	if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.As(err, &networkError) {
-		h.config.Logger.Warn("closed an agent connection", "hypervisor", c.hypervisor, "address", c.address, "error", err)
+		srv.config.Logger.Warn("closed an agent connection", "hypervisor", c.hypervisor, "address", c.address, "error", err)
 	}
 }
 
@@ -152,31 +152,31 @@ func (c *connection) register() error {
 	if err := c.openStream(); err != nil {
 		return err
 	}
-	h := c.hub
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	srv := c.server
+	srv.mutex.Lock()
+	defer srv.mutex.Unlock()
 	c.hypervisor = identity.Name
-	if h.revoked[c.hypervisor] {
+	if srv.revoked[c.hypervisor] {
 		return errors.New("the agent's identity is revoked")
 	}
-	h.sender.connections = append(h.sender.connections, c)
-	c.write(h.encodeWelcome())
+	srv.sender.connections = append(srv.sender.connections, c)
+	c.write(srv.encodeWelcome())
 	return nil
 }
 
 func (c *connection) unregister() {
-	h := c.hub
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	srv := c.server
+	srv.mutex.Lock()
+	defer srv.mutex.Unlock()
 	c.end(nil)
 	c.releaseSubscriber()
-	h.streams.Delete(c.stream.GetSessionID())
-	index := slices.Index(h.sender.connections, c)
-	h.sender.connections = slices.Delete(h.sender.connections, index, index+1)
+	srv.streams.Delete(c.stream.GetSessionID())
+	index := slices.Index(srv.sender.connections, c)
+	srv.sender.connections = slices.Delete(srv.sender.connections, index, index+1)
 }
 
 func (c *connection) readFrames() error {
-	source := &budgetedReader{source: c.tls, budget: &c.hub.frameBudget, hypervisor: c.hypervisor}
+	source := &budgetedReader{source: c.tls, budget: &c.server.frameBudget, hypervisor: c.hypervisor}
 	defer source.release()
 	reader := protocol.NewReader(source, protocol.MaxAgentFrameSize)
 	for ; ; source.release() {
@@ -208,12 +208,12 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 		if err != nil {
 			return err
 		}
-		c.hub.recordVersionReport(c.hypervisor, probe)
-		c.hub.switchWrites.addReport(c.hypervisor, probe.WriteReport)
+		c.server.recordVersionReport(c.hypervisor, probe)
+		c.server.switchWrites.addReport(c.hypervisor, probe.WriteReport)
 		if !c.hasSentHello {
 			return c.answerProbe(probe)
 		}
-		c.hub.mutex.Run(func() { c.recordProbe(probe) })
+		c.server.mutex.Run(func() { c.recordProbe(probe) })
 	case protocol.TypeHello:
 		hello := &protocol.Hello{}
 		if err := hello.UnmarshalVT(frame.Payload); err != nil {
@@ -226,7 +226,7 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 		c.standby.master = ""
 		c.standby.mutex.Unlock()
 		var err error
-		c.hub.mutex.Run(func() { err = c.hub.handleHello(c, hello, inventory) })
+		c.server.mutex.Run(func() { err = c.server.handleHello(c, hello, inventory) })
 		return err
 	case protocol.TypeSketches:
 		return c.handleSketches(frame.Payload)
@@ -243,16 +243,16 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 }
 
 // getStatus returns the fields of a Status that are the same for all agents.
-func (h *Hub) getStatus() *protocol.Status {
-	staleness, currentFor := h.config.GetReplicaLag()
-	if !h.hasState.Load() {
+func (srv *Server) getStatus() *protocol.Status {
+	staleness, currentFor := srv.config.GetReplicaLag()
+	if !srv.hasState.Load() {
 		staleness, currentFor = time.Hour, 0
 	}
 	var backlog time.Duration
-	if staleness > reportedStaleness && h.config.GetBacklog != nil {
-		backlog = min(h.config.GetBacklog(), staleness, time.Hour)
+	if staleness > reportedStaleness && srv.config.GetBacklog != nil {
+		backlog = min(srv.config.GetBacklog(), staleness, time.Hour)
 	}
-	verdicts := h.verdicts.Load()
+	verdicts := srv.verdicts.Load()
 	return &protocol.Status{
 		BacklogMs:       uint32(backlog.Milliseconds()),
 		Suspects:        verdicts.GetSuspects(),
@@ -262,7 +262,7 @@ func (h *Hub) getStatus() *protocol.Status {
 	}
 }
 
-// queueFrames has the sender send frames. The caller holds Hub.mutex.
+// queueFrames has the sender send frames. The caller holds Server.mutex.
 func (c *connection) queueFrames(frames []byte) {
 	const maxQueuedSize = 1 << 20
 	if len(c.frames) > maxQueuedSize {
@@ -274,7 +274,7 @@ func (c *connection) queueFrames(frames []byte) {
 	c.scheduleUrgently()
 }
 
-// schedule queues the connection behind those with older changes. The caller holds Hub.mutex.
+// schedule queues the connection behind those with older changes. The caller holds Server.mutex.
 func (c *connection) schedule() {
 	if c.transferring {
 		return // The transfer's end schedules it.
@@ -284,7 +284,7 @@ func (c *connection) schedule() {
 		c.scheduleUrgently()
 		return
 	}
-	if sender := c.hub.sender; c.scheduledTime.IsZero() {
+	if sender := c.server.sender; c.scheduledTime.IsZero() {
 		if sender.scheduled.isEmpty() {
 			wait.Signal(sender.signal)
 		}
@@ -293,36 +293,36 @@ func (c *connection) schedule() {
 	}
 }
 
-// scheduleUrgently adds the connection to the next round. The caller holds Hub.mutex.
+// scheduleUrgently adds the connection to the next round. The caller holds Server.mutex.
 func (c *connection) scheduleUrgently() {
-	if sender := c.hub.sender; !c.isUrgent {
+	if sender := c.server.sender; !c.isUrgent {
 		c.isUrgent = true
 		sender.urgent.push(c, time.Time{})
 		wait.Signal(sender.signal)
 	}
 }
 
-// refuse rejects the open Hello and makes the connection a standby again. The caller holds Hub.mutex.
+// refuse rejects the open Hello and makes the connection a standby again. The caller holds Server.mutex.
 func (c *connection) refuse(refusal *protocol.Refusal) {
-	delete(c.hub.acquiring, c.acquireNonce)
+	delete(c.server.acquiring, c.acquireNonce)
 	c.state, c.inventory = stateStandby, nil
 	c.releaseSubscriber()
-	c.hub.statistics.HellosRefused++
+	c.server.statistics.HellosRefused++
 	c.queueFrames(protocol.AppendMessage(nil, refusal))
 }
 
 // end stops the session or the open Hello for good, and sends refusal unless
-// it is nil. The agent then closes the connection. The caller holds Hub.mutex.
+// it is nil. The agent then closes the connection. The caller holds Server.mutex.
 func (c *connection) end(refusal *protocol.Refusal) {
 	if c.state == stateEnded {
 		return
 	}
 	c.state = stateEnded
-	delete(c.hub.acquiring, c.acquireNonce)
-	if c.hub.sessions[c.hypervisor] == c {
-		delete(c.hub.sessions, c.hypervisor)
+	delete(c.server.acquiring, c.acquireNonce)
+	if c.server.sessions[c.hypervisor] == c {
+		delete(c.server.sessions, c.hypervisor)
 		if !c.probe.DuplicateIdentity {
-			c.hub.finalVersions[c.hypervisor] = max(c.hub.finalVersions[c.hypervisor], c.probe.Version)
+			c.server.finalVersions[c.hypervisor] = max(c.server.finalVersions[c.hypervisor], c.probe.Version)
 		}
 	}
 	c.releaseWaiters()

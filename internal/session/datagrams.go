@@ -6,7 +6,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 )
 
 // openStream creates c.stream, after the handshake.
@@ -18,13 +18,13 @@ func (c *connection) openStream() error {
 }
 
 // startDatagrams follows c's snapshot.
-func (h *Hub) startDatagrams(c *connection) {
+func (srv *Server) startDatagrams(c *connection) {
 	usesDatagrams := false
-	h.mutex.Run(func() {
+	srv.mutex.Run(func() {
 		// Under this lock, the stream is not added after unregister has removed it.
-		usesDatagrams = h.config.DatagramSocket != nil && c.acceptsDatagrams && c.state == stateStreaming
+		usesDatagrams = srv.config.DatagramSocket != nil && c.acceptsDatagrams && c.state == stateStreaming
 		if usesDatagrams {
-			h.streams.Store(c.stream.GetSessionID(), c.stream)
+			srv.streams.Store(c.stream.GetSessionID(), c.stream)
 		}
 	})
 	if usesDatagrams {
@@ -32,9 +32,9 @@ func (h *Hub) startDatagrams(c *connection) {
 	}
 }
 
-// receiveDatagrams receives the acknowledgements of all sessions, without Hub.mutex. It closes the socket when ctx ends.
-func (h *Hub) receiveDatagrams(ctx context.Context) {
-	socket := h.config.DatagramSocket
+// receiveDatagrams receives the acknowledgements of all sessions, without Server.mutex. It closes the socket when ctx ends.
+func (srv *Server) receiveDatagrams(ctx context.Context) {
+	socket := srv.config.DatagramSocket
 	context.AfterFunc(ctx, func() { socket.Close() })
 	var batch datagram.Batch
 	buffer := make([]byte, datagram.MaxSize)
@@ -43,25 +43,25 @@ func (h *Hub) receiveDatagrams(ctx context.Context) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		stream, isFound := h.streams.Load(datagram.GetSessionID(buffer[:max(size, 0)]))
+		stream, isFound := srv.streams.Load(datagram.GetSessionID(buffer[:max(size, 0)]))
 		if err != nil || !isFound {
 			continue
 		}
 		now := time.Now()
 		feedback := stream.(*datagram.Sender).HandleDatagram(now.Add(-datagram.GetReadDelay(socket, now)), buffer[:size], source, &batch)
-		h.packetLimiter.AddFeedback(now, feedback.RoundTrip, feedback.LostCount)
-		h.flushBatch(&batch)
+		srv.packetLimiter.AddFeedback(now, feedback.RoundTrip, feedback.LostCount)
+		srv.flushBatch(&batch)
 	}
 }
 
 // flushBatch sends and empties batch.
-func (h *Hub) flushBatch(batch *datagram.Batch) {
+func (srv *Server) flushBatch(batch *datagram.Batch) {
 	if len(batch.Packets) > 0 {
 		// The socket's buffer is full while any interface of this host queues. A connection has its own.
-		for _, unsent := range h.config.DatagramSocket.WritePackets(batch.Packets) {
+		for _, unsent := range srv.config.DatagramSocket.WritePackets(batch.Packets) {
 			unsent.Stream.FlushToConnection()
 		}
 	}
-	h.traffic.addBatch(batch)
+	srv.traffic.addBatch(batch)
 	batch.Reset()
 }

@@ -46,41 +46,41 @@ func getRelease(hello *protocol.Hello) Release {
 // SetFeatureVersion ends the sessions of the agents that lack featureVersion,
 // and admits them no more. Call it before the first Publish or Reset at that
 // version, so that no agent receives an entry that it cannot compile.
-func (h *Hub) SetFeatureVersion(featureVersion uint32) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if featureVersion == h.featureVersion {
+func (srv *Server) SetFeatureVersion(featureVersion uint32) {
+	srv.mutex.Lock()
+	defer srv.mutex.Unlock()
+	if featureVersion == srv.featureVersion {
 		return
 	}
-	h.featureVersion = featureVersion
-	for _, c := range h.sender.connections {
+	srv.featureVersion = featureVersion
+	for _, c := range srv.sender.connections {
 		if c.state != stateStandby && c.state != stateEnded && c.isOutdated() {
 			c.end(c.recordOutdated())
 		}
 	}
 }
 
-func (c *connection) isOutdated() bool { return c.release.FeatureVersion < c.hub.featureVersion }
+func (c *connection) isOutdated() bool { return c.release.FeatureVersion < c.server.featureVersion }
 
-// recordOutdated lists c's agent as outdated and returns its refusal. The caller holds Hub.mutex.
+// recordOutdated lists c's agent as outdated and returns its refusal. The caller holds Server.mutex.
 func (c *connection) recordOutdated() *protocol.Refusal {
-	h := c.hub
-	h.outdated[c.hypervisor] = OutdatedAgent{c.hypervisor, c.address, c.release, time.Now()}
+	srv := c.server
+	srv.outdated[c.hypervisor] = OutdatedAgent{c.hypervisor, c.address, c.release, time.Now()}
 	return &protocol.Refusal{
 		Reason: protocol.Refusal_REASON_INVALID,
 		Detail: fmt.Sprintf("the cluster is at feature version %d, and this agent supports up to %d: upgrade the agent; its table is kept",
-			h.featureVersion, c.release.FeatureVersion),
+			srv.featureVersion, c.release.FeatureVersion),
 	}
 }
 
 // refuseOutdated keeps c's Hello open for outdatedRefusalDelay, with
-// heartbeats and without an epoch. The caller holds Hub.mutex.
+// heartbeats and without an epoch. The caller holds Server.mutex.
 func (c *connection) refuseOutdated() {
 	refusal := c.recordOutdated()
 	c.state, c.lastStatus = stateAcquiring, time.Now()
 	time.AfterFunc(outdatedRefusalDelay, func() {
-		c.hub.mutex.Lock()
-		defer c.hub.mutex.Unlock()
+		c.server.mutex.Lock()
+		defer c.server.mutex.Unlock()
 		if c.state == stateAcquiring {
 			c.refuse(refusal)
 		}
@@ -88,10 +88,10 @@ func (c *connection) refuseOutdated() {
 }
 
 // ListOutdatedAgents returns the agents that were refused within outdatedRetention.
-func (h *Hub) ListOutdatedAgents() []OutdatedAgent {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+func (srv *Server) ListOutdatedAgents() []OutdatedAgent {
+	srv.mutex.Lock()
+	defer srv.mutex.Unlock()
 	now := time.Now()
-	maps.DeleteFunc(h.outdated, func(_ string, agent OutdatedAgent) bool { return now.Sub(agent.refusedAt) > outdatedRetention })
-	return slices.Collect(maps.Values(h.outdated))
+	maps.DeleteFunc(srv.outdated, func(_ string, agent OutdatedAgent) bool { return now.Sub(agent.refusedAt) > outdatedRetention })
+	return slices.Collect(maps.Values(srv.outdated))
 }

@@ -22,7 +22,7 @@ const (
 	maxProbeProblemCount = 256
 )
 
-// frameBudget bounds the bytes of the frames that a hub is receiving. Its zero value is empty.
+// frameBudget bounds the bytes of the frames that a server is receiving. Its zero value is empty.
 type frameBudget struct {
 	mutex        sync.Mutex
 	totalBytes   int

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 )
 
 const (
@@ -21,16 +21,16 @@ const (
 )
 
 // isHeartbeatDue reports whether c's heartbeat cannot wait for the next scan.
-// It stays true until the heartbeat is sent. The caller holds Hub.mutex.
+// It stays true until the heartbeat is sent. The caller holds Server.mutex.
 func (c *connection) isHeartbeatDue(now time.Time, status *protocol.Status) bool {
-	h, age := c.hub, now.Sub(c.lastStatus)
+	srv, age := c.server, now.Sub(c.lastStatus)
 	switch {
 	case c.hasPendingStatus:
 	case age < protocol.HeartbeatInterval-tickInterval:
 		return false
 	case age >= c.getHeartbeatInterval(status)-tickInterval:
 	default:
-		c.hasPendingStatus = !c.transferring && c.receiptVersion < h.store.GetVersion() && h.receiptLimiter.AllowN(now, 1)
+		c.hasPendingStatus = !c.transferring && c.receiptVersion < srv.store.GetVersion() && srv.receiptLimiter.AllowN(now, 1)
 		return c.hasPendingStatus
 	}
 	return true
@@ -49,17 +49,17 @@ func isSilentTooLong(queueTime, heartbeatAge time.Duration, needsFrequentHeartbe
 // to begin. One that knows that its transfer is queued does not, so a long queue adds little to a full link.
 func (c *connection) needsFrequentHeartbeats(status *protocol.Status) bool {
 	return !c.probe.AcceptsRareHeartbeats || !status.DetectsFailures || (c.state == stateAcquiring || c.transferring) && !c.isKnownAsQueued || c.announcesLeaving ||
-		c.hub.sender.announcesHealth
+		c.server.sender.announcesHealth
 }
 
 // observeHealth makes heartbeats frequent for one rare interval after the controller has become stale or failing,
 // or has recovered. One that stays so, perhaps because its link is full, does not load that link further.
 func (s *sender) observeHealth(now time.Time, status *protocol.Status) {
-	isUnhealthy := status.GetLeaderlessTime() > reportedStaleness || status.IsFailing(s.hub.config.Name)
+	isUnhealthy := status.GetLeaderlessTime() > reportedStaleness || status.IsFailing(s.server.config.Name)
 	if isUnhealthy != s.isUnhealthy {
 		s.isUnhealthy, s.lastHealthChange = isUnhealthy, now
 	}
-	s.announcesHealth = now.Sub(s.lastHealthChange) < protocol.RareHeartbeatInterval && !s.hub.packetLimiter.IsOverloaded()
+	s.announcesHealth = now.Sub(s.lastHealthChange) < protocol.RareHeartbeatInterval && !s.server.packetLimiter.IsOverloaded()
 }
 
 func (c *connection) getHeartbeatInterval(status *protocol.Status) time.Duration {
@@ -69,13 +69,13 @@ func (c *connection) getHeartbeatInterval(status *protocol.Status) time.Duration
 	return protocol.RareHeartbeatInterval
 }
 
-// appendStatus completes status for c and appends it. The caller holds Hub.mutex.
+// appendStatus completes status for c and appends it. The caller holds Server.mutex.
 func (c *connection) appendStatus(buffer []byte, status *protocol.Status, now time.Time) []byte {
 	c.lastStatus, c.hasPendingStatus = now, false
 	status.Nonce, status.Leaving, status.TransferProgress, status.IsTransferring = c.probe.Nonce, c.leaving, 0, false
 	if c.transferring {
-		status.TransferProgress, status.IsTransferring = c.hub.config.Egress.GetProgress(), c.hasTurn.Load()
-	} else if c.state == stateAcquiring && c.hub.packetLimiter.IsOverloaded() {
+		status.TransferProgress, status.IsTransferring = c.server.config.Egress.GetProgress(), c.hasTurn.Load()
+	} else if c.state == stateAcquiring && c.server.packetLimiter.IsOverloaded() {
 		status.TransferProgress = 1 // The Acquire is queued too. The value is constant, so the agent's progress timeout runs.
 	}
 	c.hasReportedTransfer = status.TransferProgress != 0

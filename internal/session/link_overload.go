@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
-	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
+	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/transport/tcpinfo"
 )
 
 const (
@@ -27,30 +27,30 @@ func getPeakHandshakeRate() rate.Limit {
 
 // observeLink gives handshakes no more of an overloaded link than the deltas have. They would
 // otherwise displace the present agents' packets, and those agents would start to dial too.
-func (h *Hub) observeLink(now time.Time) {
+func (srv *Server) observeLink(now time.Time) {
 	handshakeRate := getPeakHandshakeRate()
-	isOverloaded, isFillingLink := h.packetLimiter.GetRecentOverload(now)
-	h.isLinkOverloaded.Store(isOverloaded)
+	isOverloaded, isFillingLink := srv.packetLimiter.GetRecentOverload(now)
+	srv.isLinkOverloaded.Store(isOverloaded)
 	if isOverloaded {
-		handshakeRate = min(handshakeRate, rate.Limit(h.packetLimiter.GetRate()/packetsPerHandshake))
-		if h.config.ReportOverload != nil {
-			h.config.ReportOverload(isFillingLink)
+		handshakeRate = min(handshakeRate, rate.Limit(srv.packetLimiter.GetRate()/packetsPerHandshake))
+		if srv.config.ReportOverload != nil {
+			srv.config.ReportOverload(isFillingLink)
 		}
 	}
-	h.handshakeLimiter.SetLimit(handshakeRate)
+	srv.handshakeLimiter.SetLimit(handshakeRate)
 }
 
 // admitHandshake waits for the turn of an accepted connection.
 // One that its agent has closed in the listener's queue, or that has exceeded maxAcceptDelay there, gets none.
-func (h *Hub) admitHandshake(ctx context.Context, accepted net.Conn) bool {
+func (srv *Server) admitHandshake(ctx context.Context, accepted net.Conn) bool {
 	info, err := tcpinfo.Get(lossrepair.Wrap(accepted).GetSocket())
 	isExpired := err == nil && (info.State == unix.BPF_TCP_CLOSE_WAIT || time.Duration(info.Last_data_recv)*time.Millisecond > maxAcceptDelay)
-	return !isExpired && h.handshakeLimiter.Wait(ctx) == nil
+	return !isExpired && srv.handshakeLimiter.Wait(ctx) == nil
 }
 
 // scheduleTailLossProbe does nothing on an overloaded link, whose queue would make every write seem lost.
 func (c *connection) scheduleTailLossProbe() {
-	if !c.hub.isLinkOverloaded.Load() {
+	if !c.server.isLinkOverloaded.Load() {
 		c.repair.ScheduleTailLossProbe(lossrepair.MinTailLossProbeDelay)
 	}
 }

@@ -21,13 +21,13 @@ func TestAbandonedConnectionGetsNoHandshake(t *testing.T) {
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
-	hub := newTestHub()
-	require.True(t, hub.admitHandshake(t.Context(), accepted))
+	server := newTestServer()
+	require.True(t, server.admitHandshake(t.Context(), accepted))
 
 	require.NoError(t, dialed.Close())
 	_, err = io.ReadAll(accepted)
 	require.NoError(t, err)
-	require.False(t, hub.admitHandshake(t.Context(), accepted))
+	require.False(t, server.admitHandshake(t.Context(), accepted))
 }
 
 // agentDialTimeout is the time after which an agent closes a connection without a handshake.
@@ -58,11 +58,11 @@ func (c dialedConn) SyscallConn() (syscall.RawConn, error) { return c.socket, ni
 func TestHandshakesCompleteWhileDialsExceedTheirRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const handshakeRate, dialInterval, handshakeDuration = 25, 5 * time.Millisecond, 100 * time.Millisecond
-		hub, start, completedCount := newTestHub(), time.Now(), 0
-		hub.handshakeLimiter.SetLimit(handshakeRate)
+		server, start, completedCount := newTestServer(), time.Now(), 0
+		server.handshakeLimiter.SetLimit(handshakeRate)
 		for dialTime := start; time.Since(start) < time.Minute; dialTime = dialTime.Add(dialInterval) {
 			time.Sleep(time.Until(dialTime))
-			isAdmitted := hub.admitHandshake(t.Context(), dialedConn{socket: dialedSocket{dialTime: dialTime}})
+			isAdmitted := server.admitHandshake(t.Context(), dialedConn{socket: dialedSocket{dialTime: dialTime}})
 			if isAdmitted && time.Since(dialTime)+handshakeDuration < agentDialTimeout {
 				completedCount++
 			}

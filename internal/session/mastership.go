@@ -38,14 +38,14 @@ type Acquisition struct {
 }
 
 // handleHello queues an Acquire for c, or refuses at once and proposes nothing. The caller holds mutex.
-func (h *Hub) handleHello(c *connection, hello *protocol.Hello, inventory *view.Inventory) error {
+func (srv *Server) handleHello(c *connection, hello *protocol.Hello, inventory *view.Inventory) error {
 	if !hello.IsResumed {
 		inventory.Version = hello.SwitchVersion
 	}
 	if c.state != stateStandby {
 		return fmt.Errorf("received a Hello in state %d", c.state)
 	}
-	if refusal := h.checkHello(c, hello); refusal != nil {
+	if refusal := srv.checkHello(c, hello); refusal != nil {
 		c.refuse(refusal)
 		return nil
 	}
@@ -54,22 +54,22 @@ func (h *Hub) handleHello(c *connection, hello *protocol.Hello, inventory *view.
 		c.refuseOutdated()
 		return nil
 	}
-	delete(h.outdated, c.hypervisor)
+	delete(srv.outdated, c.hypervisor)
 	c.state, c.inventory, c.acquireNonce = stateAcquiring, inventory, rand.Uint64()|1
 	if hello.FollowsMismatch {
-		h.recordSnapshotFallback(c, "the agent rejected a snapshot or delta that did not match its digest")
+		srv.recordSnapshotFallback(c, "the agent rejected a snapshot or delta that did not match its digest")
 	}
 	c.lastStatus, c.switchVersion = time.Now(), hello.SwitchVersion
 	c.previousEpoch = hello.ExpectedEpoch
-	h.acquiring[c.acquireNonce] = c
-	h.acquireQueue = append(h.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
-	wait.Signal(h.acquireSignal)
+	srv.acquiring[c.acquireNonce] = c
+	srv.acquireQueue = append(srv.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
+	wait.Signal(srv.acquireSignal)
 	// The view is traversed while the Acquire commits, which after a leader's crash takes an election.
-	h.queueSubscription(c)
+	srv.queueSubscription(c)
 	return nil
 }
 
-func (h *Hub) checkHello(c *connection, hello *protocol.Hello) *protocol.Refusal {
+func (srv *Server) checkHello(c *connection, hello *protocol.Hello) *protocol.Refusal {
 	if _, isSupported := hello.NegotiateVersion(); !isSupported {
 		return &protocol.Refusal{
 			Reason: protocol.Refusal_REASON_INVALID,
@@ -82,90 +82,90 @@ func (h *Hub) checkHello(c *connection, hello *protocol.Hello) *protocol.Refusal
 			Detail: fmt.Sprintf("the certificate of %q does not admit hypervisor %q", c.hypervisor, hello.Hypervisor),
 		}
 	}
-	if h.stopping.Load() {
+	if srv.stopping.Load() {
 		return &protocol.Refusal{Reason: protocol.Refusal_REASON_UNAVAILABLE, Detail: "the controller is stopping"}
 	}
-	if h.store == nil || h.isLagging() && !hello.LastResort {
+	if srv.store == nil || srv.isLagging() && !hello.LastResort {
 		return &protocol.Refusal{Reason: protocol.Refusal_REASON_UNAVAILABLE, Detail: "the controller's replica is not current"}
 	}
-	return h.admitSession(hello)
+	return srv.admitSession(hello)
 }
 
-func (h *Hub) isLagging() bool {
-	staleness, _ := h.config.GetReplicaLag()
+func (srv *Server) isLagging() bool {
+	staleness, _ := srv.config.GetReplicaLag()
 	return protocol.IsLagging(staleness)
 }
 
 // proposeAcquires commits the queued requests. Those that arrive during one
 // commit form the next batch.
-func (h *Hub) proposeAcquires(ctx context.Context) {
+func (srv *Server) proposeAcquires(ctx context.Context) {
 	for {
 		select {
-		case <-h.acquireSignal:
+		case <-srv.acquireSignal:
 		case <-ctx.Done():
 			return
 		}
-		for batch := range slices.Chunk(h.takeOpenAcquires(), maxAcquireBatchSize) {
-			if !h.config.Tuning.DisableAcquireBatching {
-				h.proposeBatch(ctx, batch)
+		for batch := range slices.Chunk(srv.takeOpenAcquires(), maxAcquireBatchSize) {
+			if !srv.config.Tuning.DisableAcquireBatching {
+				srv.proposeBatch(ctx, batch)
 				continue
 			}
 			for single := range slices.Chunk(batch, 1) {
-				go h.proposeBatch(ctx, single)
+				go srv.proposeBatch(ctx, single)
 			}
 		}
 	}
 }
 
 // takeOpenAcquires empties the queue. It leaves out abandoned requests.
-func (h *Hub) takeOpenAcquires() []Acquire {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	queue := h.acquireQueue
-	h.acquireQueue = nil
-	return slices.DeleteFunc(queue, func(request Acquire) bool { return h.acquiring[request.Nonce] == nil })
+func (srv *Server) takeOpenAcquires() []Acquire {
+	srv.mutex.Lock()
+	defer srv.mutex.Unlock()
+	queue := srv.acquireQueue
+	srv.acquireQueue = nil
+	return slices.DeleteFunc(queue, func(request Acquire) bool { return srv.acquiring[request.Nonce] == nil })
 }
 
-func (h *Hub) proposeBatch(ctx context.Context, batch []Acquire) {
+func (srv *Server) proposeBatch(ctx context.Context, batch []Acquire) {
 	ctx, cancel := context.WithTimeout(ctx, acquireTimeout)
 	defer cancel()
-	if h.config.ProposeAcquire(ctx, batch) == nil {
+	if srv.config.ProposeAcquire(ctx, batch) == nil {
 		return
 	}
-	if h.isLagging() {
+	if srv.isLagging() {
 		time.Sleep(laggingRetryDelay)
 	}
 	time.Sleep(acquireRetryDelay)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.acquireQueue = append(h.acquireQueue, batch...)
-	wait.Signal(h.acquireSignal)
+	srv.mutex.Lock()
+	defer srv.mutex.Unlock()
+	srv.acquireQueue = append(srv.acquireQueue, batch...)
+	wait.Signal(srv.acquireSignal)
 }
 
 // applyAcquisition is the only way into a session. The controller has then
 // applied the entry that granted the epoch, so its snapshot cannot be older.
-func (h *Hub) applyAcquisition(acquisition Acquisition) {
+func (srv *Server) applyAcquisition(acquisition Acquisition) {
 	if acquisition.Granted {
-		h.epochs[acquisition.Hypervisor] = h.epochs[acquisition.Hypervisor].recordEpoch(acquisition.Epoch, time.Now())
+		srv.epochs[acquisition.Hypervisor] = srv.epochs[acquisition.Hypervisor].recordEpoch(acquisition.Epoch, time.Now())
 	}
-	if previous := h.sessions[acquisition.Hypervisor]; previous != nil && acquisition.Granted {
+	if previous := srv.sessions[acquisition.Hypervisor]; previous != nil && acquisition.Granted {
 		previous.end(&protocol.Refusal{
 			Reason: protocol.Refusal_REASON_SUPERSEDED,
 			Epoch:  acquisition.Epoch,
 			Detail: fmt.Sprintf("controller %q acquired epoch %d", acquisition.Controller, acquisition.Epoch),
 		})
 	}
-	c := h.acquiring[acquisition.Nonce]
-	if c == nil || c.hypervisor != acquisition.Hypervisor || acquisition.Controller != h.config.Name {
+	c := srv.acquiring[acquisition.Nonce]
+	if c == nil || c.hypervisor != acquisition.Hypervisor || acquisition.Controller != srv.config.Name {
 		return
 	}
 	if !acquisition.Granted {
 		c.refuse(&protocol.Refusal{Reason: protocol.Refusal_REASON_EPOCH, Epoch: acquisition.Epoch})
 		return
 	}
-	delete(h.acquiring, c.acquireNonce)
+	delete(srv.acquiring, c.acquireNonce)
 	c.state, c.epoch, c.transferring = stateSnapshot, acquisition.Epoch, true
-	h.sessions[c.hypervisor] = c
-	h.statistics.SessionsStarted++
-	go h.sendSnapshot(c, c.subscribed)
+	srv.sessions[c.hypervisor] = c
+	srv.statistics.SessionsStarted++
+	go srv.sendSnapshot(c, c.subscribed)
 }

@@ -10,48 +10,48 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
-func newTestHub() *Hub {
-	return NewHub(Config{
+func newTestServer() *Server {
+	return NewServer(Config{
 		Credentials:   &pki.Credentials{},
 		GetClusterID:  func() string { return "cluster" },
 		GetReplicaLag: func() (time.Duration, time.Duration) { return 0, time.Hour },
 	})
 }
 
-// reportHeavyLoss gives the hub's limiter one interval in which most packets are lost.
-func reportHeavyLoss(hub *Hub) {
+// reportHeavyLoss gives the server's limiter one interval in which most packets are lost.
+func reportHeavyLoss(server *Server) {
 	now := time.Now()
-	hub.packetLimiter.AddSent(now, 1000)
+	server.packetLimiter.AddSent(now, 1000)
 	for range 400 {
-		hub.packetLimiter.AddFeedback(now, time.Millisecond, 2)
+		server.packetLimiter.AddFeedback(now, time.Millisecond, 2)
 	}
 	time.Sleep(25 * time.Millisecond)
 }
 
-func overloadLink(t *testing.T, hub *Hub, duration time.Duration) {
+func overloadLink(t *testing.T, server *Server, duration time.Duration) {
 	for start := time.Now(); time.Since(start) < duration; {
-		reportHeavyLoss(hub)
+		reportHeavyLoss(server)
 	}
-	require.True(t, hub.packetLimiter.IsOverloaded())
+	require.True(t, server.packetLimiter.IsOverloaded())
 }
 
 func TestAcquireOnAnOverloadedLinkGetsRareHeartbeats(t *testing.T) {
 	for _, version := range []uint32{protocol.Version2, protocol.Version3} {
 		synctest.Test(t, func(t *testing.T) {
-			c := &connection{hub: newTestHub(), state: stateAcquiring, probe: &protocol.Probe{AcceptsRareHeartbeats: true}}
+			c := &connection{server: newTestServer(), state: stateAcquiring, probe: &protocol.Probe{AcceptsRareHeartbeats: true}}
 			c.release.ProtocolVersion = version
 			status := &protocol.Status{DetectsFailures: true}
 			c.appendStatus(nil, status, time.Now())
 			require.Zero(t, status.TransferProgress)
 
-			overloadLink(t, c.hub, 100*time.Millisecond)
+			overloadLink(t, c.server, 100*time.Millisecond)
 			require.True(t, c.needsFrequentHeartbeats(status), "the agent has not been told yet")
 			c.appendStatus(nil, status, time.Now())
 			require.EqualValues(t, 1, status.TransferProgress)
@@ -62,31 +62,31 @@ func TestAcquireOnAnOverloadedLinkGetsRareHeartbeats(t *testing.T) {
 
 func TestChangeOfHealthAddsNoHeartbeatsToAnOverloadedLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		hub, status := newTestHub(), &protocol.Status{StalenessMs: 1000}
-		hub.sender.observeHealth(time.Now(), status)
-		require.True(t, hub.sender.announcesHealth)
-		overloadLink(t, hub, 100*time.Millisecond)
-		hub.sender.observeHealth(time.Now(), status)
-		require.False(t, hub.sender.announcesHealth)
+		server, status := newTestServer(), &protocol.Status{StalenessMs: 1000}
+		server.sender.observeHealth(time.Now(), status)
+		require.True(t, server.sender.announcesHealth)
+		overloadLink(t, server, 100*time.Millisecond)
+		server.sender.observeHealth(time.Now(), status)
+		require.False(t, server.sender.announcesHealth)
 	})
 }
 
 func TestFullLinkIsReportedOnlyWhileAnOverloadPersists(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		hub := newTestHub()
+		server := newTestServer()
 		var overloadCount, reportCount atomic.Int64
-		hub.config.ReportOverload = func(isFillingLink bool) {
+		server.config.ReportOverload = func(isFillingLink bool) {
 			overloadCount.Add(1)
 			if isFillingLink {
 				reportCount.Add(1)
 			}
 		}
-		go hub.sender.run(t.Context())
-		overloadLink(t, hub, egress.OverloadQueueTime)
+		go server.sender.run(t.Context())
+		overloadLink(t, server, egress.OverloadQueueTime)
 		require.Zero(t, reportCount.Load(), "the detector must first have time for a verdict")
-		overloadLink(t, hub, egress.OverloadQueueTime)
+		overloadLink(t, server, egress.OverloadQueueTime)
 		require.Positive(t, reportCount.Load())
-		require.Less(t, hub.handshakeLimiter.Limit(), getPeakHandshakeRate()/2)
+		require.Less(t, server.handshakeLimiter.Limit(), getPeakHandshakeRate()/2)
 
 		time.Sleep(egress.OverloadQueueTime)
 		reportCount.Store(0)
@@ -97,14 +97,14 @@ func TestFullLinkIsReportedOnlyWhileAnOverloadPersists(t *testing.T) {
 		require.Positive(t, overloadCount.Swap(0))
 		time.Sleep(time.Second)
 		require.Zero(t, overloadCount.Load())
-		require.InDelta(t, float64(getPeakHandshakeRate()), float64(hub.handshakeLimiter.Limit()), 0)
+		require.InDelta(t, float64(getPeakHandshakeRate()), float64(server.handshakeLimiter.Limit()), 0)
 	})
 }
 
 func TestWelcomeStatesTheHypervisorCount(t *testing.T) {
-	hub := newTestHub()
+	server := newTestServer()
 	getHypervisorCount := func() uint32 {
-		reader := protocol.NewReader(bytes.NewReader(hub.encodeWelcome()), protocol.MaxControllerFrameSize)
+		reader := protocol.NewReader(bytes.NewReader(server.encodeWelcome()), protocol.MaxControllerFrameSize)
 		require.NoError(t, reader.Fill())
 		frame, _, err := reader.GetBufferedFrame()
 		require.NoError(t, err)
@@ -113,7 +113,7 @@ func TestWelcomeStatesTheHypervisorCount(t *testing.T) {
 		return welcome.HypervisorCount
 	}
 	require.Zero(t, getHypervisorCount())
-	hub.Reset(1, slices.Values([]*view.Update{{AddedRoots: []view.Root{
+	server.Reset(1, slices.Values([]*view.Update{{AddedRoots: []view.Root{
 		{Hypervisor: "hv-1", Partition: entry.NewPartitionID(entry.PartitionLocalPorts, 1)},
 		{Hypervisor: "hv-2", Partition: entry.NewPartitionID(entry.PartitionLocalPorts, 2)},
 	}}}))
@@ -121,24 +121,24 @@ func TestWelcomeStatesTheHypervisorCount(t *testing.T) {
 }
 
 func TestSilentSessionsAreNoBacklog(t *testing.T) {
-	hub, now := newTestHub(), time.Now()
-	c := &connection{hub: hub, state: stateStreaming, transferring: true, lag: lagState{transferStart: now.Add(-time.Second)}}
-	hub.sender.connections = append(hub.sender.connections, c)
+	server, now := newTestServer(), time.Now()
+	c := &connection{server: server, state: stateStreaming, transferring: true, lag: lagState{transferStart: now.Add(-time.Second)}}
+	server.sender.connections = append(server.sender.connections, c)
 	c.lastFrame.Store(&now)
-	hub.sender.measureBacklog(now)
-	require.Equal(t, time.Second, hub.GetBacklogAge())
-	hub.sender.measureBacklog(now.Add(2 * silenceTimeout))
-	require.Zero(t, hub.GetBacklogAge())
+	server.sender.measureBacklog(now)
+	require.Equal(t, time.Second, server.GetBacklogAge())
+	server.sender.measureBacklog(now.Add(2 * silenceTimeout))
+	require.Zero(t, server.GetBacklogAge())
 }
 
 func TestAgentThatCannotLeaveGetsRareHeartbeats(t *testing.T) {
-	hub, now, status := newTestHub(), time.Now(), &protocol.Status{DetectsFailures: true}
-	hub.drained.Store(true)
-	c := &connection{hub: hub, state: stateSnapshot, transferring: true, isKnownAsQueued: true, probe: &protocol.Probe{AcceptsRareHeartbeats: true}, sampleStart: now}
+	server, now, status := newTestServer(), time.Now(), &protocol.Status{DetectsFailures: true}
+	server.drained.Store(true)
+	c := &connection{server: server, state: stateSnapshot, transferring: true, isKnownAsQueued: true, probe: &protocol.Probe{AcceptsRareHeartbeats: true}, sampleStart: now}
 	c.release.ProtocolVersion = protocol.Version3
-	hub.sender.appendSessionFrames(c, now, status, true)
+	server.sender.appendSessionFrames(c, now, status, true)
 	require.True(t, c.needsFrequentHeartbeats(status))
-	hub.sender.appendSessionFrames(c, now.Add(2*time.Second), status, true)
+	server.sender.appendSessionFrames(c, now.Add(2*time.Second), status, true)
 	require.True(t, status.Leaving)
 	require.False(t, c.needsFrequentHeartbeats(status))
 }

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 )
 
 // Info describes one session, partly as its agent last reported it.
@@ -41,7 +41,7 @@ func (i *Info) HasForeignTable(incarnationVersion uint64) bool {
 	return i.HelloVersion > 0 && i.Version < i.Epoch && (i.PreviousEpoch <= incarnationVersion || i.HelloVersion >= i.Epoch)
 }
 
-// Statistics are a hub's gauges, and its counters since it started.
+// Statistics are a server's gauges, and its counters since it started.
 type Statistics struct {
 	Sessions    int
 	Connections int
@@ -69,51 +69,51 @@ type Statistics struct {
 }
 
 // ListSessions returns the sessions, sorted by hypervisor.
-func (h *Hub) ListSessions() []Info {
-	h.mutex.Lock()
+func (srv *Server) ListSessions() []Info {
+	srv.mutex.Lock()
 	now := time.Now()
-	infos := make([]Info, 0, len(h.sessions))
-	for _, c := range h.sessions {
+	infos := make([]Info, 0, len(srv.sessions))
+	for _, c := range srv.sessions {
 		sentVersion := c.sentVersion
 		if !c.getUnsentSince().IsZero() {
-			sentVersion = h.store.GetVersion()
+			sentVersion = srv.store.GetVersion()
 		}
 		var returnLag time.Duration
 		if c.probe.Version < c.epoch {
-			returnLag = h.versions.getUnreachedAge(c.switchVersion, now)
+			returnLag = srv.versions.getUnreachedAge(c.switchVersion, now)
 		}
 		infos = append(infos, Info{
 			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release,
 			SentVersion: sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
 			ReturnLag: returnLag, HelloVersion: c.switchVersion, PreviousEpoch: c.previousEpoch,
-			UnreachedEpochAge: h.epochs[c.hypervisor].getUnreachedAge(max(c.probe.Version, c.switchVersion), now),
+			UnreachedEpochAge: srv.epochs[c.hypervisor].getUnreachedAge(max(c.probe.Version, c.switchVersion), now),
 			FlowCount:         c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
 			DuplicateIdentity: c.probe.DuplicateIdentity, Health: c.probe.Health, CertificateExpiry: c.probe.CertificateExpiry,
 		})
 	}
-	h.mutex.Unlock()
+	srv.mutex.Unlock()
 	slices.SortFunc(infos, func(a, b Info) int { return strings.Compare(a.Hypervisor, b.Hypervisor) })
 	return infos
 }
 
 // GetStatistics returns the current statistics.
-func (h *Hub) GetStatistics() Statistics {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	statistics := h.statistics
-	statistics.SwitchWrites = h.switchWrites.getTotal()
-	statistics.Sessions, statistics.Slowdown, statistics.Bulk = len(h.sessions), h.packetLimiter.GetSlowdown(), h.config.Egress.GetStatistics()
-	statistics.Connections = len(h.sender.connections)
-	for _, c := range h.sessions {
+func (srv *Server) GetStatistics() Statistics {
+	srv.mutex.Lock()
+	defer srv.mutex.Unlock()
+	statistics := srv.statistics
+	statistics.SwitchWrites = srv.switchWrites.getTotal()
+	statistics.Sessions, statistics.Slowdown, statistics.Bulk = len(srv.sessions), srv.packetLimiter.GetSlowdown(), srv.config.Egress.GetStatistics()
+	statistics.Connections = len(srv.sender.connections)
+	for _, c := range srv.sessions {
 		if c.stream.IsActive() {
 			statistics.DatagramSessions++
 		}
 	}
-	h.traffic.fillStatistics(&statistics)
+	srv.traffic.fillStatistics(&statistics)
 	return statistics
 }
 
-// recordProbe stores a session's report; the next heartbeat echoes its nonce. The caller holds Hub.mutex.
+// recordProbe stores a session's report; the next heartbeat echoes its nonce. The caller holds Server.mutex.
 func (c *connection) recordProbe(probe *protocol.Probe) {
 	c.probe, c.lastProbe = probe, time.Now()
 	if probe.RequestsStatus {
@@ -138,12 +138,12 @@ type waiter struct {
 // sessions has reached version or ended, or until ctx ends. It costs one
 // message and one answer for each session that had not reported version.
 // It never returns a duplicate identity, whose other switch gets no changes.
-func (h *Hub) WaitForVersion(ctx context.Context, version uint64, hypervisors []string) (reached []string) {
+func (srv *Server) WaitForVersion(ctx context.Context, version uint64, hypervisors []string) (reached []string) {
 	w := &waiter{version: version, done: make(chan struct{})}
 	var pending []*connection
-	h.mutex.Lock()
+	srv.mutex.Lock()
 	for _, hypervisor := range hypervisors {
-		switch c := h.sessions[hypervisor]; {
+		switch c := srv.sessions[hypervisor]; {
 		case c == nil, c.probe.DuplicateIdentity:
 		case c.probe.Version >= version:
 			w.reached = append(w.reached, hypervisor)
@@ -153,7 +153,7 @@ func (h *Hub) WaitForVersion(ctx context.Context, version uint64, hypervisors []
 		}
 	}
 	w.remaining = len(pending)
-	h.mutex.Unlock()
+	srv.mutex.Unlock()
 	if len(pending) == 0 {
 		return w.reached
 	}
@@ -161,8 +161,8 @@ func (h *Hub) WaitForVersion(ctx context.Context, version uint64, hypervisors []
 	case <-w.done:
 	case <-ctx.Done():
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	srv.mutex.Lock()
+	defer srv.mutex.Unlock()
 	for _, c := range pending {
 		c.waiters = slices.DeleteFunc(c.waiters, func(other *waiter) bool { return other == w })
 	}
@@ -170,10 +170,12 @@ func (h *Hub) WaitForVersion(ctx context.Context, version uint64, hypervisors []
 }
 
 // FindDuplicates returns those of hypervisors whose session here reports that another agent uses its identity.
-func (h *Hub) FindDuplicates(hypervisors []string) []string {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(hypervisors), func(name string) bool { return h.sessions[name] == nil || !h.sessions[name].probe.DuplicateIdentity })
+func (srv *Server) FindDuplicates(hypervisors []string) []string {
+	srv.mutex.Lock()
+	defer srv.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(hypervisors), func(name string) bool {
+		return srv.sessions[name] == nil || !srv.sessions[name].probe.DuplicateIdentity
+	})
 }
 
 // needsProbe reports whether a waiter needs a report that the agent has not been asked for.
@@ -210,11 +212,11 @@ type Condition struct {
 }
 
 // ListConditions returns those of hypervisors that have a session here and something to report.
-func (h *Hub) ListConditions(hypervisors []string) (conditions []Condition) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+func (srv *Server) ListConditions(hypervisors []string) (conditions []Condition) {
+	srv.mutex.Lock()
+	defer srv.mutex.Unlock()
 	for _, hypervisor := range hypervisors {
-		if c := h.sessions[hypervisor]; c != nil && (c.probe.HoldReason != "" || c.probe.SwitchError != "" || c.probe.Health != nil) {
+		if c := srv.sessions[hypervisor]; c != nil && (c.probe.HoldReason != "" || c.probe.SwitchError != "" || c.probe.Health != nil) {
 			conditions = append(conditions, Condition{hypervisor, c.probe.HoldReason, c.probe.SwitchError, c.probe.Health})
 		}
 	}

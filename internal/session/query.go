@@ -16,15 +16,15 @@ var ErrNoSession = errors.New("no session with the agent")
 // agent's own failure is in the reply's Error field.
 //
 // An agent has one query at a time, so that queries cannot delay its deltas.
-func (h *Hub) Query(ctx context.Context, hypervisor string, query *protocol.Query) (*protocol.Reply, error) {
-	h.mutex.Lock()
-	c := h.sessions[hypervisor]
+func (srv *Server) Query(ctx context.Context, hypervisor string, query *protocol.Query) (*protocol.Reply, error) {
+	srv.mutex.Lock()
+	c := srv.sessions[hypervisor]
 	if c == nil {
-		h.mutex.Unlock()
+		srv.mutex.Unlock()
 		return nil, fmt.Errorf("%w of hypervisor %q", ErrNoSession, hypervisor)
 	}
 	isDuplicate := c.probe.DuplicateIdentity
-	h.mutex.Unlock()
+	srv.mutex.Unlock()
 	if isDuplicate { // The answer of either switch would pass for that of both.
 		return &protocol.Reply{Error: "two agents use this hypervisor's identity", DuplicateIdentity: true}, nil
 	}
@@ -50,8 +50,8 @@ func (h *Hub) Query(ctx context.Context, hypervisor string, query *protocol.Quer
 
 // sendQuery requires querySlot. finish is called once, with nil if the session ends first.
 func (c *connection) sendQuery(query *protocol.Query, finish func(*protocol.Reply)) {
-	c.hub.mutex.Lock()
-	defer c.hub.mutex.Unlock()
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
 	if c.state == stateEnded {
 		finish(nil)
 		return
@@ -61,7 +61,7 @@ func (c *connection) sendQuery(query *protocol.Query, finish func(*protocol.Repl
 	c.queueFrames(protocol.AppendMessage(nil, query))
 }
 
-// endQuery finishes the open query, if there is one. The caller holds Hub.mutex.
+// endQuery finishes the open query, if there is one. The caller holds Server.mutex.
 func (c *connection) endQuery(reply *protocol.Reply) {
 	if finish := c.finishQuery; finish != nil {
 		c.finishQuery = nil
@@ -70,8 +70,8 @@ func (c *connection) endQuery(reply *protocol.Reply) {
 }
 
 func (c *connection) handleReply(reply *protocol.Reply) {
-	c.hub.mutex.Lock()
-	defer c.hub.mutex.Unlock()
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
 	if c.finishQuery != nil && reply.Id == c.queryID {
 		c.probe.HoldReason = reply.HoldReason // An adoption shows at once, not with the next probe.
 		c.endQuery(reply)

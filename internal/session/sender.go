@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/datagram"
-	"github.com/nalora-cloud/holdfast/internal/egress"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
@@ -25,11 +25,11 @@ const (
 // sender writes the small deltas and control frames of all connections, in short
 // rounds: first control frames and tail loss probes, then the oldest changes.
 type sender struct {
-	hub        *Hub
+	server     *Server
 	signal     chan struct{}
 	backlogAge atomic.Int64
 
-	// Hub.mutex guards these fields.
+	// Server.mutex guards these fields.
 	connections []*connection
 	// scheduled has the connections with changes, and urgent those whose frames are not coalesced.
 	scheduled, urgent timedQueue
@@ -64,9 +64,9 @@ type output struct {
 	needsLossProbe bool
 }
 
-func newSender(hub *Hub) *sender {
-	s := &sender{hub: hub, signal: make(chan struct{}, 1), batches: make([]datagram.Batch, min(maxWriterCount, max(1, runtime.GOMAXPROCS(0)/2)))}
-	if tuning := hub.config.Tuning; !tuning.DisableCoalescing {
+func newSender(server *Server) *sender {
+	s := &sender{server: server, signal: make(chan struct{}, 1), batches: make([]datagram.Batch, min(maxWriterCount, max(1, runtime.GOMAXPROCS(0)/2)))}
+	if tuning := server.config.Tuning; !tuning.DisableCoalescing {
 		s.pacer.MessageRate = float64(tuning.MessageRate)
 	}
 	return s
@@ -85,7 +85,7 @@ func (s *sender) run(ctx context.Context) {
 		}
 		now := time.Now()
 		if !now.Before(s.nextScan) {
-			s.hub.observeLink(now)
+			s.server.observeLink(now)
 		}
 		hasBacklog := s.prepareRound(now)
 		s.writeRound()
@@ -105,17 +105,17 @@ func (s *sender) run(ctx context.Context) {
 
 // prepareRound encodes the frames that are due, and reports whether changes remain.
 func (s *sender) prepareRound(now time.Time) (hasBacklog bool) {
-	packetRate, isRedundant := s.hub.packetLimiter.AddSent(now, s.packetCount)
+	packetRate, isRedundant := s.server.packetLimiter.AddSent(now, s.packetCount)
 	s.pacer.StartRound(now, packetRate)
 	clear(s.outputs)
 	s.frames, s.outputs, s.packetCount = s.frames[:0], s.outputs[:0], 0
-	h := s.hub
-	h.mutex.LockWithPriority()
-	defer h.mutex.Unlock()
-	status := h.getStatus()
+	srv := s.server
+	srv.mutex.LockWithPriority()
+	defer srv.mutex.Unlock()
+	status := srv.getStatus()
 	s.roundNumber++
 	s.observeHealth(now, status)
-	s.policy = datagram.NewRepairPolicy(isRedundant, s.scheduled.getWaitTime(now), len(h.sessions))
+	s.policy = datagram.NewRepairPolicy(isRedundant, s.scheduled.getWaitTime(now), len(srv.sessions))
 	for !s.urgent.isEmpty() && len(s.outputs) < maxWriterCount*outputsPerWriter {
 		c := s.urgent.pop().connection
 		c.isUrgent = false
@@ -151,15 +151,15 @@ func (s *sender) appendLossProbe(now time.Time, status *protocol.Status) {
 }
 
 func (s *sender) scanConnections(now time.Time, status *protocol.Status) {
-	h := s.hub
+	srv := s.server
 	s.nextScan = now.Add(tickInterval)
-	h.holdDown.observe(now, status.GetStaleness(), status.IsFailing(h.config.Name))
-	h.packetLimiter.SetLoad(len(h.sessions), h.config.Egress.GetStatistics())
+	srv.holdDown.observe(now, status.GetStaleness(), status.IsFailing(srv.config.Name))
+	srv.packetLimiter.SetLoad(len(srv.sessions), srv.config.Egress.GetStatistics())
 	if !now.Before(s.nextBacklog) {
 		s.nextBacklog = now.Add(protocol.HeartbeatInterval)
 		s.measureBacklog(now)
-		h.isFull.Store(!h.hasRoom(status))
-		h.isOverloaded.Store(h.isFull.Load() && (!h.keepsUp() || h.packetLimiter.IsOverloaded()))
+		srv.isFull.Store(!srv.hasRoom(status))
+		srv.isOverloaded.Store(srv.isFull.Load() && (!srv.keepsUp() || srv.packetLimiter.IsOverloaded()))
 	}
 	for _, c := range s.connections {
 		switch {
@@ -195,7 +195,7 @@ func (s *sender) appendOutput(c *connection, now time.Time, status *protocol.Sta
 		delivery, reason = datagram.DeliveryReliable, causeControl
 	}
 	if len(s.frames) > start {
-		s.hub.traffic.addMessage(reason, len(s.frames)-start)
+		s.server.traffic.addMessage(reason, len(s.frames)-start)
 		s.addOutput(c, start, delivery)
 	}
 }
@@ -221,7 +221,7 @@ func (s *sender) writeRound() {
 				c.scheduleTailLossProbe()
 			}
 		}
-		s.hub.flushBatch(batch)
+		s.server.flushBatch(batch)
 	}
 	var writers sync.WaitGroup
 	for writer := 1; writer < writerCount; writer++ {
@@ -246,21 +246,21 @@ func (s *sender) appendSessionFrames(c *connection, now time.Time, status *proto
 		c.scheduledTime = time.Time{}
 		return false
 	}
-	h := s.hub
+	srv := s.server
 	statusDue := c.isHeartbeatDue(now, status)
-	if !h.isLeaving() {
+	if !srv.isLeaving() {
 		c.leaving = false
-	} else if !c.leaving && h.leaveLimiter.AllowN(now, 1) {
+	} else if !c.leaving && srv.leaveLimiter.AllowN(now, 1) {
 		c.leaving, c.leavingSince, statusDue = true, now, true
 	}
 	c.announcesLeaving = c.leaving && now.Sub(c.leavingSince) < leavingAnnouncementDuration
 	status.RequestsProbe, status.Receipt, status.SessionCount = false, nil, 0
 	if c.admitChanges(now, hasBudget) {
 		hasChanges = c.subscriber.HasChanges()
-		probeDue := c.needsProbe(h.store.GetVersion())
+		probeDue := c.needsProbe(srv.store.GetVersion())
 		// A heartbeat that joins a delta costs no packet, and keeps the agent's receipt current.
 		statusDue = statusDue || probeDue || hasChanges && now.Sub(c.lastStatus) >= c.getHeartbeatInterval(status)/2
-		if hasChanges || probeDue || statusDue && c.sentVersion < h.store.GetVersion() {
+		if hasChanges || probeDue || statusDue && c.sentVersion < srv.store.GetVersion() {
 			s.appendDelta(c)
 		}
 		if probeDue {
@@ -284,7 +284,7 @@ func (c *connection) admitChanges(now time.Time, hasBudget bool) bool {
 	case c.state != stateStreaming || c.transferring:
 	case c.subscriber.IsLarge():
 		c.transferring, c.lag.transferStart = true, now
-		go c.hub.transfer(c, causeLargeDelta, c.subscriber.GetQueuedSize(), 1, c.hub.takeLargeDelta)
+		go c.server.transfer(c, causeLargeDelta, c.subscriber.GetQueuedSize(), 1, c.server.takeLargeDelta)
 	case !hasBudget && c.subscriber.HasChanges():
 		c.schedule()
 		return false
@@ -294,14 +294,14 @@ func (c *connection) admitChanges(now time.Time, hasBudget bool) bool {
 }
 
 func (s *sender) appendDelta(c *connection) {
-	changes := s.hub.store.TakeChanges(c.subscriber, s.chunks[:0])
+	changes := s.server.store.TakeChanges(c.subscriber, s.chunks[:0])
 	s.frames, _ = protocol.AppendBlocks(s.frames, changes.Chunks)
 	s.frames = c.appendDeltaFrame(s.frames, c.sentVersion, changes)
 	c.sentVersion, s.chunks = changes.Version, changes.Chunks
 }
 
 func (c *connection) appendDeltaFrame(buffer []byte, baseVersion uint64, changes view.Changes) []byte {
-	return protocol.AppendDelta(buffer, baseVersion, changes.Version, c.hub.getHistoryID(changes.Version), changes.Summary)
+	return protocol.AppendDelta(buffer, baseVersion, changes.Version, c.server.getHistoryID(changes.Version), changes.Summary)
 }
 
 // timedQueue holds connections in the order of their arrival.

@@ -15,20 +15,20 @@ const sketchTimeout = time.Second
 
 // reconcileSnapshot replaces whole partitions of c's snapshot by patches, where the history has
 // none, in one round trip to the agent. c must be subscribed. A failover does not need it.
-func (h *Hub) reconcileSnapshot(c *connection) {
+func (srv *Server) reconcileSnapshot(c *connection) {
 	needsSketches, size := false, 0
 	c.accessSnapshot(func() {
-		needsSketches = c.release.ProtocolVersion >= protocol.Version3 && h.store.NeedsSketches(c.subscriber)
+		needsSketches = c.release.ProtocolVersion >= protocol.Version3 && srv.store.NeedsSketches(c.subscriber)
 		size = c.subscriber.GetQueuedSize()
 	})
 	if !needsSketches {
 		return
 	}
-	turns := h.config.Egress.NewTransfer(c.transport.socket, size, snapshotWeight)
+	turns := srv.config.Egress.NewTransfer(c.transport.socket, size, snapshotWeight)
 	if turns.WaitForTurn(c.ctx) != nil {
 		return
 	}
-	reconciliation, requestSize := h.requestSketches(c)
+	reconciliation, requestSize := srv.requestSketches(c)
 	turns.EndTurn(requestSize)
 	if reconciliation == nil {
 		return
@@ -40,15 +40,15 @@ func (h *Hub) reconcileSnapshot(c *connection) {
 		}
 		defer turns.EndTurn(0)
 		reconciliation.ComputePatches(answer)
-		c.accessSnapshot(func() { h.store.FinishReconciliation(c.subscriber, reconciliation) })
+		c.accessSnapshot(func() { srv.store.FinishReconciliation(c.subscriber, reconciliation) })
 	case <-time.After(sketchTimeout):
 	}
 }
 
 // requestSketches queues a request of requestSize bytes, or returns nil.
-func (h *Hub) requestSketches(c *connection) (requested *view.Reconciliation, requestSize int) {
+func (srv *Server) requestSketches(c *connection) (requested *view.Reconciliation, requestSize int) {
 	var reconciliation *view.Reconciliation
-	c.accessSnapshot(func() { reconciliation = h.store.StartReconciliation(c.subscriber, entry.Seed(rand.Uint64())) })
+	c.accessSnapshot(func() { reconciliation = srv.store.StartReconciliation(c.subscriber, entry.Seed(rand.Uint64())) })
 	if reconciliation == nil {
 		return nil, 0
 	}
@@ -59,15 +59,15 @@ func (h *Hub) requestSketches(c *connection) (requested *view.Reconciliation, re
 	frame := protocol.AppendMessage(nil, request)
 	c.accessSnapshot(func() {
 		requested, c.sketchAnswers = reconciliation, make(chan *protocol.Sketches, 1)
-		h.traffic.snapshotBytes.Add(uint64(len(frame)))
+		srv.traffic.snapshotBytes.Add(uint64(len(frame)))
 		c.queueFrames(frame)
 	})
 	return requested, len(frame)
 }
 
-// accessSnapshot calls access under Hub.mutex, unless c's session has ended.
+// accessSnapshot calls access under Server.mutex, unless c's session has ended.
 func (c *connection) accessSnapshot(access func()) {
-	c.hub.mutex.Run(func() {
+	c.server.mutex.Run(func() {
 		if c.state == stateSnapshot {
 			access()
 		}

@@ -28,64 +28,64 @@ func (t *transferContent) appendNext(buffer []byte, size int) (frames []byte, is
 
 // takeSnapshot returns the view at the current version, which is at least c's
 // epoch, or nil if the session has ended. It is called when the transfer starts.
-func (h *Hub) takeSnapshot(c *connection) *transferContent {
+func (srv *Server) takeSnapshot(c *connection) *transferContent {
 	var begin *protocol.SnapshotBegin
 	var snapshot view.Changes
 	c.accessSnapshot(func() {
-		snapshot = h.store.TakeChanges(c.subscriber, nil)
+		snapshot = srv.store.TakeChanges(c.subscriber, nil)
 		c.state, c.sentVersion, c.inventory = stateStreaming, snapshot.Version, nil
-		begin = &protocol.SnapshotBegin{Cluster: h.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(h.getHistoryID(c.switchVersion))}
+		begin = &protocol.SnapshotBegin{Cluster: srv.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(srv.getHistoryID(c.switchVersion))}
 	})
 	if begin == nil {
 		return nil
 	}
 	snapshot = c.compactChanges(snapshot)
-	h.traffic.snapshotBytes.Add(uint64(snapshot.Size))
+	srv.traffic.snapshotBytes.Add(uint64(snapshot.Size))
 	return &transferContent{
 		first: protocol.AppendMessage(nil, begin), chunks: snapshot.Chunks,
-		last: protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, h.getHistoryID(snapshot.Version), snapshot.Summary),
+		last: protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, srv.getHistoryID(snapshot.Version), snapshot.Summary),
 	}
 }
 
 // compactChanges returns changes in the shortest form that c's agent decodes.
-// c has a session, so c.release is constant. The caller should not hold Hub.mutex.
+// c has a session, so c.release is constant. The caller should not hold Server.mutex.
 func (c *connection) compactChanges(changes view.Changes) view.Changes {
 	return changes.Compact(c.release.ProtocolVersion >= protocol.Version3)
 }
 
 // subscribeLocked gives c a subscriber if it has an open or granted Hello and no subscriber. The caller holds subscriptionMutex and mutex.
-func (h *Hub) subscribeLocked(c *connection) {
+func (srv *Server) subscribeLocked(c *connection) {
 	if (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil {
-		c.subscriber = h.store.Subscribe(c.hypervisor, c.inventory, c.schedule)
+		c.subscriber = srv.store.Subscribe(c.hypervisor, c.inventory, c.schedule)
 		if c.inventory.HasMissedPatch() {
-			h.recordSnapshotFallback(c, "the history lacks a change of a version that it should cover")
+			srv.recordSnapshotFallback(c, "the history lacks a change of a version that it should cover")
 		}
 	}
 }
 
 // recordSnapshotFallback reports a snapshot that a defect makes longer than
 // necessary. The result is still right, so nothing else would show it before
-// a failover at peak load does. The caller holds Hub.mutex.
-func (h *Hub) recordSnapshotFallback(c *connection, reason string) {
-	h.statistics.SnapshotFallbacks++
+// a failover at peak load does. The caller holds Server.mutex.
+func (srv *Server) recordSnapshotFallback(c *connection, reason string) {
+	srv.statistics.SnapshotFallbacks++
 	// Powers of two keep a whole fleet's fallbacks from flooding the log.
-	if count := h.statistics.SnapshotFallbacks; count&(count-1) == 0 {
-		h.config.Logger.Warn("sending whole partitions instead of patches", "hypervisor", c.hypervisor, "reason", reason, "count", count)
+	if count := srv.statistics.SnapshotFallbacks; count&(count-1) == 0 {
+		srv.config.Logger.Warn("sending whole partitions instead of patches", "hypervisor", c.hypervisor, "reason", reason, "count", count)
 	}
 }
 
-// releaseSubscriber unsubscribes c in the background. The caller holds Hub.mutex.
+// releaseSubscriber unsubscribes c in the background. The caller holds Server.mutex.
 func (c *connection) releaseSubscriber() {
-	h, store, subscriber := c.hub, c.hub.store, c.subscriber
+	srv, store, subscriber := c.server, c.server.store, c.subscriber
 	c.subscriber = nil
 	if subscriber == nil {
 		return
 	}
 	go func() {
-		h.subscriptionMutex.Lock()
-		defer h.subscriptionMutex.Unlock()
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
+		srv.subscriptionMutex.Lock()
+		defer srv.subscriptionMutex.Unlock()
+		srv.mutex.Lock()
+		defer srv.mutex.Unlock()
 		store.Unsubscribe(subscriber)
 	}()
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // standbyState is the part of a connection that serves an agent before its Hello. It does
-// not use Hub.mutex: when a master is unhealthy, all its agents probe at once, and must not delay the apply loop.
+// not use Server.mutex: when a master is unhealthy, all its agents probe at once, and must not delay the apply loop.
 type standbyState struct {
 	// mutex is held from computing a Status until it is written, so that an older list of suspects never follows a newer one.
 	mutex sync.Mutex
@@ -20,25 +20,25 @@ type standbyState struct {
 // SetSuspects publishes the failure detector's verdicts, and at once tells the standby
 // agents whose master has started or stopped failing. detectsFailures means that
 // every controller is monitored and publishes verdicts. Calls must not overlap.
-func (h *Hub) SetSuspects(suspects []*protocol.Suspect, detectsFailures bool) {
+func (srv *Server) SetSuspects(suspects []*protocol.Suspect, detectsFailures bool) {
 	current := &protocol.Status{Suspects: suspects, DetectsFailures: detectsFailures}
-	previous := h.verdicts.Swap(current)
+	previous := srv.verdicts.Swap(current)
 	if slices.EqualFunc(suspects, previous.GetSuspects(), (*protocol.Suspect).EqualVT) {
 		return
 	}
 	var standbys []*connection
-	h.mutex.Lock()
-	for _, c := range h.sender.connections {
+	srv.mutex.Lock()
+	for _, c := range srv.sender.connections {
 		if c.state == stateStandby {
 			standbys = append(standbys, c)
 		}
 	}
-	h.mutex.Unlock()
+	srv.mutex.Unlock()
 	for _, c := range standbys {
 		c.standby.mutex.Lock()
 		// A congested connection's agent reads nothing, and its queue must stay bounded.
 		if master := c.standby.master; current.IsFailing(master) != previous.IsFailing(master) && !c.transport.isCongested() {
-			c.write(h.encodeStandbyStatus(h.getStandbyStatus()))
+			c.write(srv.encodeStandbyStatus(srv.getStandbyStatus()))
 		}
 		c.standby.mutex.Unlock()
 	}
@@ -46,31 +46,31 @@ func (h *Hub) SetSuspects(suspects []*protocol.Suspect, detectsFailures bool) {
 
 // answerProbe serves a standby connection.
 func (c *connection) answerProbe(probe *protocol.Probe) error {
-	h := c.hub
+	srv := c.server
 	c.standby.mutex.Lock()
 	c.standby.master = probe.Master
-	status := h.getStandbyStatus()
+	status := srv.getStandbyStatus()
 	status.Nonce = probe.Nonce
-	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(h.getHistoryID(probe.SwitchVersion))
-	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.IsFull && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(h.config.Name) &&
-		h.holdDown.getStableDuration(time.Now()) >= h.config.Tuning.HoldDown && h.returnLimiter.Allow()
-	_, err := c.tls.Write(h.encodeStandbyStatus(status))
+	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(srv.getHistoryID(probe.SwitchVersion))
+	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.IsFull && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(srv.config.Name) &&
+		srv.holdDown.getStableDuration(time.Now()) >= srv.config.Tuning.HoldDown && srv.returnLimiter.Allow()
+	_, err := c.tls.Write(srv.encodeStandbyStatus(status))
 	c.standby.mutex.Unlock()
 	c.transport.waitUntilDrained()
 	return err
 }
 
-func (h *Hub) encodeStandbyStatus(status *protocol.Status) []byte {
+func (srv *Server) encodeStandbyStatus(status *protocol.Status) []byte {
 	frame := protocol.AppendMessage(nil, status)
-	h.traffic.addMessage(causeStandby, len(frame))
+	srv.traffic.addMessage(causeStandby, len(frame))
 	return frame
 }
 
-func (h *Hub) getStandbyStatus() *protocol.Status {
-	status := h.getStatus()
-	status.Leaving, status.IsFull, status.IsOverloaded = h.isLeaving(), h.isFull.Load(), h.isOverloaded.Load()
-	if h.hasState.Load() {
-		status.ClusterHash = protocol.HashClusterID(h.config.GetClusterID())
+func (srv *Server) getStandbyStatus() *protocol.Status {
+	status := srv.getStatus()
+	status.Leaving, status.IsFull, status.IsOverloaded = srv.isLeaving(), srv.isFull.Load(), srv.isOverloaded.Load()
+	if srv.hasState.Load() {
+		status.ClusterHash = protocol.HashClusterID(srv.config.GetClusterID())
 	}
 	return status
 }

@@ -3,7 +3,7 @@ package session
 import (
 	"sync/atomic"
 
-	"github.com/nalora-cloud/holdfast/internal/datagram"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 )
 
 // cause is the reason for bytes to an agent. The values below causeDelta are those of datagram.Cause.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/egress"
-	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
+	"github.com/nalora-cloud/holdfast/internal/transport/tcpinfo"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
@@ -20,29 +20,29 @@ const (
 var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // sendSnapshot sends c's snapshot once subscribed is closed. Changes queue up behind it.
-func (h *Hub) sendSnapshot(c *connection, subscribed <-chan struct{}) {
+func (srv *Server) sendSnapshot(c *connection, subscribed <-chan struct{}) {
 	<-subscribed
-	h.reconcileSnapshot(c)
+	srv.reconcileSnapshot(c)
 	size, weight := 0, 1
 	c.accessSnapshot(func() { size = c.subscriber.GetQueuedSize() })
 	// A short one belongs to a present agent that has changed its master.
 	if size >= egress.SliceSize {
 		weight = snapshotWeight
 	}
-	if h.transfer(c, causeSnapshot, size, weight, h.takeSnapshot) {
-		h.startDatagrams(c)
+	if srv.transfer(c, causeSnapshot, size, weight, srv.takeSnapshot) {
+		srv.startDatagrams(c)
 	}
 }
 
 // takeLargeDelta returns all of c's queued changes, or nil if the session has ended.
-func (h *Hub) takeLargeDelta(c *connection) *transferContent {
+func (srv *Server) takeLargeDelta(c *connection) *transferContent {
 	var changes view.Changes
 	var baseVersion uint64
 	isStreaming := false
-	h.mutex.Run(func() {
+	srv.mutex.Run(func() {
 		isStreaming = c.state == stateStreaming
 		if isStreaming {
-			changes, baseVersion = h.store.TakeChanges(c.subscriber, nil), c.sentVersion
+			changes, baseVersion = srv.store.TakeChanges(c.subscriber, nil), c.sentVersion
 			c.sentVersion = changes.Version
 		}
 	})
@@ -54,8 +54,8 @@ func (h *Hub) takeLargeDelta(c *connection) *transferContent {
 
 // transfer sends about size bytes as bulk, returns c to the sender, and reports success.
 // It calls take in its first turn, so that a wait costs no memory and sends nothing twice.
-func (h *Hub) transfer(c *connection, reason cause, size, weight int, take func(*connection) *transferContent) bool {
-	turns := h.config.Egress.NewTransfer(c.transport.socket, size, weight)
+func (srv *Server) transfer(c *connection, reason cause, size, weight int, take func(*connection) *transferContent) bool {
+	turns := srv.config.Egress.NewTransfer(c.transport.socket, size, weight)
 	turns.IsReceiverSilent = c.isSilent
 	var content *transferContent
 	for isLast := false; !isLast; {
@@ -75,14 +75,14 @@ func (h *Hub) transfer(c *connection, reason cause, size, weight int, take func(
 		buffer := transferBuffers.Get().(*[]byte)
 		*buffer, isLast = content.appendNext((*buffer)[:0], turns.GetSliceSize())
 		isWritten := c.write(*buffer)
-		h.traffic.addMessage(reason, len(*buffer))
+		srv.traffic.addMessage(reason, len(*buffer))
 		turns.EndTurn(len(*buffer))
 		transferBuffers.Put(buffer)
 		if !isWritten {
 			return false
 		}
 	}
-	h.mutex.Run(func() {
+	srv.mutex.Run(func() {
 		// A Status ends the agent's wait for progress.
 		c.transferring, c.hasPendingStatus = false, c.hasPendingStatus || c.hasReportedTransfer
 		c.hasTurn.Store(false)
@@ -92,7 +92,7 @@ func (h *Hub) transfer(c *connection, reason cause, size, weight int, take func(
 }
 
 // startSample reports whether c's round trip is to be measured from now, by a probe.
-// Datagrams have their own samples. The caller holds Hub.mutex.
+// Datagrams have their own samples. The caller holds Server.mutex.
 func (c *connection) startSample(now time.Time) bool {
 	if now.Before(c.nextSample) || !c.sampleStart.IsZero() || c.stream.IsActive() {
 		return false
@@ -101,7 +101,7 @@ func (c *connection) startSample(now time.Time) bool {
 	return true
 }
 
-// finishSample is called for each probe. The caller holds Hub.mutex.
+// finishSample is called for each probe. The caller holds Server.mutex.
 func (c *connection) finishSample(now time.Time) {
 	if c.sampleStart.IsZero() {
 		return
@@ -110,6 +110,6 @@ func (c *connection) finishSample(now time.Time) {
 	if info, err := tcpinfo.Get(c.transport.socket); err == nil {
 		c.lostCount = max(previousCount, int(info.Total_retrans)-int(info.Dsack_dups))
 	}
-	c.hub.packetLimiter.AddFeedback(now, now.Sub(c.sampleStart), c.lostCount-previousCount)
+	c.server.packetLimiter.AddFeedback(now, now.Sub(c.sampleStart), c.lostCount-previousCount)
 	c.sampleStart = time.Time{}
 }

@@ -172,7 +172,7 @@ func (c *computation) addPartition(partition entry.PartitionID) {
 		if group, found := c.snapshot.FindResource(intent.KindSecurityGroup, id).(*intent.SecurityGroup); found {
 			c.addEntry(partition, entry.Conjunction{Tenant: group.Tenant, GroupIndex: group.Index}.Encode())
 			for ip, isInProvider := range c.snapshot.ScanMemberIPs(number) {
-				c.addEntry(partition, entry.Member{IP: ip, Tenant: group.Tenant, GroupIndex: group.Index, HasGuards: c.hasGuards(), IsInProvider: isInProvider}.Encode())
+				c.addEntry(partition, entry.Member{IP: ip, Tenant: group.Tenant, GroupIndex: group.Index, HasVersion4Flows: c.hasVersion4Flows(), IsInProvider: isInProvider}.Encode())
 			}
 		}
 	}

@@ -42,7 +42,7 @@ func deriveConcurrently(changes []intent.Change, update *Update) {
 	update.AddedDependencies = slices.Concat(listFields(&parts, func(u *Update) []Dependency { return u.AddedDependencies })...)
 	update.RemovedRoots = slices.Concat(listFields(&parts, func(u *Update) []Root { return u.RemovedRoots })...)
 	update.AddedRoots = slices.Concat(listFields(&parts, func(u *Update) []Root { return u.AddedRoots })...)
-	update.Withdrawals = slices.Concat(listFields(&parts, func(u *Update) []Withdrawal { return u.Withdrawals })...)
+	update.Removals = slices.Concat(listFields(&parts, func(u *Update) []Removal { return u.Removals })...)
 	mergers.Wait()
 }
 

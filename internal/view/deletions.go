@@ -10,7 +10,7 @@ import (
 // maxDeletionCount bounds DeletionHistory.Keys, to 8 MB with their versions.
 const maxDeletionCount = 500_000
 
-// DeletionHistory is the part of a WithdrawalLog that outlasts Reset and, in a checkpoint, the process. It tells
+// DeletionHistory is the part of a RemovalLog that outlasts Reset and, in a checkpoint, the process. It tells
 // the first creation of an ID from a repeated one, whose earlier resource a switch may still hold.
 type DeletionHistory struct {
 	// Horizon is the last version whose deletions may be missing.
@@ -23,7 +23,7 @@ type DeletionHistory struct {
 }
 
 // RecordDeletions follows the execution of the entry at version.
-func (l *WithdrawalLog) RecordDeletions(version uint64, changes []intent.Change) {
+func (l *RemovalLog) RecordDeletions(version uint64, changes []intent.Change) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	h := &l.deletions
@@ -38,14 +38,14 @@ func (l *WithdrawalLog) RecordDeletions(version uint64, changes []intent.Change)
 }
 
 // BeginIncarnation records that a switch before version may hold any resource of a discarded log.
-func (l *WithdrawalLog) BeginIncarnation(version uint64) {
+func (l *RemovalLog) BeginIncarnation(version uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.horizon, l.deletions = version, DeletionHistory{Horizon: version}
 }
 
 // ExportDeletions returns a copy that later changes of the log do not affect.
-func (l *WithdrawalLog) ExportDeletions() DeletionHistory {
+func (l *RemovalLog) ExportDeletions() DeletionHistory {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	exported := l.deletions
@@ -54,7 +54,7 @@ func (l *WithdrawalLog) ExportDeletions() DeletionHistory {
 }
 
 // HasConfirmedHorizon reports whether a switch is past the horizon of the deletions now, and was not in saved.
-func (l *WithdrawalLog) HasConfirmedHorizon(saved map[string]uint64) bool {
+func (l *RemovalLog) HasConfirmedHorizon(saved map[string]uint64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for hypervisor, version := range l.deletions.ConfirmedVersions {
@@ -66,7 +66,7 @@ func (l *WithdrawalLog) HasConfirmedHorizon(saved map[string]uint64) bool {
 }
 
 // ImportDeletions replaces the deletions by those of history, and adds its confirmed versions.
-func (l *WithdrawalLog) ImportDeletions(history DeletionHistory) {
+func (l *RemovalLog) ImportDeletions(history DeletionHistory) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.deletions.Horizon, l.deletions.Keys, l.deletions.Versions = history.Horizon, history.Keys, history.Versions
@@ -82,8 +82,8 @@ func (h *DeletionHistory) confirmVersion(version uint64, hypervisor string) {
 	h.ConfirmedVersions[hypervisor] = max(h.ConfirmedVersions[hypervisor], version)
 }
 
-// FindEarlierDeletion returns the last version before the withdrawals that may have deleted one of resources, or 0.
-func (l *WithdrawalLog) FindEarlierDeletion(resources map[ResourceKey]bool) uint64 {
+// FindEarlierDeletion returns the last version before the removals that may have deleted one of resources, or 0.
+func (l *RemovalLog) FindEarlierDeletion(resources map[ResourceKey]bool) uint64 {
 	l.mutex.Lock()
 	history, lastVersion := l.deletions, max(l.horizon, l.startVersion)
 	l.mutex.Unlock()
@@ -96,7 +96,7 @@ func (l *WithdrawalLog) FindEarlierDeletion(resources map[ResourceKey]bool) uint
 }
 
 // FindConfirmed returns those of hypervisors whose switches are known to have reached version.
-func (l *WithdrawalLog) FindConfirmed(version uint64, hypervisors []string) (confirmed []string) {
+func (l *RemovalLog) FindConfirmed(version uint64, hypervisors []string) (confirmed []string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, hypervisor := range hypervisors {

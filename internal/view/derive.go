@@ -24,7 +24,7 @@ func DeriveUpdate(changes []intent.Change, update *Update) {
 func DeriveSequentially(changes []intent.Change, update *Update) {
 	removed := derivation{records: update.Removed[:0], dependencies: update.RemovedDependencies[:0], roots: update.RemovedRoots[:0]}
 	added := derivation{records: update.Added[:0], dependencies: update.AddedDependencies[:0], roots: update.AddedRoots[:0]}
-	withdrawals := update.Withdrawals[:0]
+	removals := update.Removals[:0]
 	for index, change := range changes {
 		if index == sampleSize {
 			removed.extrapolateCapacity(len(changes))
@@ -40,14 +40,14 @@ func DeriveSequentially(changes []intent.Change, update *Update) {
 		cancelEqualEnds(&removed.records, len(removedBefore.records), &added.records, len(addedBefore.records))
 		cancelEqualEnds(&removed.dependencies, len(removedBefore.dependencies), &added.dependencies, len(addedBefore.dependencies))
 		cancelEqualEnds(&removed.roots, len(removedBefore.roots), &added.roots, len(addedBefore.roots))
-		withdrawals = appendWithdrawals(withdrawals, change, removed.records[len(removedBefore.records):], removed.dependencies[len(removedBefore.dependencies):])
+		removals = appendRemovals(removals, change, removed.records[len(removedBefore.records):], removed.dependencies[len(removedBefore.dependencies):])
 	}
 	sortRecords(removed.records)
 	sortRecords(added.records)
 	*update = Update{
 		Removed: removed.records, RemovedDependencies: removed.dependencies, RemovedRoots: removed.roots,
 		Added: added.records, AddedDependencies: added.dependencies, AddedRoots: added.roots,
-		Withdrawals: withdrawals,
+		Removals: removals,
 	}
 }
 
@@ -146,7 +146,7 @@ func (c *derivation) addHypervisor(hypervisor *intent.Hypervisor) {
 	root := Root{Hypervisor: hypervisor.ID, Partition: entry.NewPartitionID(entry.PartitionLocalPorts, hypervisor.Number)}
 	if c.hasIsolation() {
 		root.IsTunnelPeer, root.TunnelIP = true, hypervisor.TunnelIP
-		c.addEntry(root.Partition, entry.Host{TunnelIP: hypervisor.TunnelIP, HasServices: c.hasServices(), HasGuards: c.hasGuards()}.Encode())
+		c.addEntry(root.Partition, entry.Host{TunnelIP: hypervisor.TunnelIP, HasServices: c.hasServices(), HasVersion4Flows: c.hasVersion4Flows()}.Encode())
 		c.addDependency(root.Partition, entry.TunnelPeersPartition)
 	}
 	c.roots = append(c.roots, root)
@@ -208,7 +208,7 @@ func (c *derivation) addRuleEntries(rule *intent.SecurityRule) {
 			RemoteCIDR:       rule.RemoteCIDR,
 			RemoteGroup:      rule.RemoteGroup.Number,
 			RemoteGroupIndex: rule.RemoteGroup.Index,
-			HasGuards:        c.hasGuards(),
+			HasVersion4Flows: c.hasVersion4Flows(),
 		}.Encode())
 	}
 }
@@ -246,7 +246,7 @@ func (c *derivation) addPort(port *intent.Port) {
 	memberIPs := port.ListMemberIPs()
 	for _, group := range port.Groups {
 		for _, ip := range memberIPs {
-			c.addToRemoteGroup(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasGuards: c.hasGuards(), IsInProvider: port.IsInProvider}.Encode())
+			c.addToRemoteGroup(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasVersion4Flows: c.hasVersion4Flows(), IsInProvider: port.IsInProvider}.Encode())
 		}
 	}
 	for binding := range port.ScanBindings {
@@ -290,6 +290,6 @@ func (c *derivation) addLocalPortEntries(local entry.PartitionID, port *intent.P
 	c.addEntry(local, entry.PortNetwork{Slot: slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 	c.addEntry(local, entry.PortName{Slot: slot, Name: entry.HashPortName(port.ID)}.Encode())
 	if c.hasIsolation() {
-		c.addEntry(local, entry.PortZone{Slot: slot, HasMeter: c.hasServices(), IsForeign: isForeign, IsInProvider: port.IsInProvider, HasGuards: c.hasGuards()}.Encode())
+		c.addEntry(local, entry.PortZone{Slot: slot, HasMeter: c.hasServices(), IsForeign: isForeign, IsInProvider: port.IsInProvider, HasVersion4Flows: c.hasVersion4Flows()}.Encode())
 	}
 }

@@ -17,11 +17,11 @@ const (
 
 func (c *derivation) hasServices() bool { return c.featureVersion >= intent.FeatureVersion3 }
 
-func (c *derivation) hasGuards() bool { return c.featureVersion >= intent.FeatureVersion4 }
+func (c *derivation) hasVersion4Flows() bool { return c.featureVersion >= intent.FeatureVersion4 }
 
 // getForeignTenant returns the ForeignTenant of the entry.Neighbor of each IP of port.
 func (c *derivation) getForeignTenant(port *intent.Port) uint32 {
-	if c.hasGuards() && port.IsForeign() {
+	if c.hasVersion4Flows() && port.IsForeign() {
 		return port.Tenant
 	}
 	return 0
@@ -36,7 +36,7 @@ func getNeighborRole(port *intent.Port) entry.NeighborRole {
 
 // addFloatingOwner adds what the hypervisors of a provider network's ports know of a floating IP of port.
 func (c *derivation) addFloatingOwner(translation intent.Translation, port *intent.Port) {
-	if c.hasGuards() {
+	if c.hasVersion4Flows() {
 		c.addEntry(entry.NewPartitionID(entry.PartitionNetwork, translation.Network), entry.Neighbor{IP: translation.IP, Owner: c.computeOwner(port), Role: entry.RoleFloating}.Encode())
 	}
 }
@@ -55,7 +55,7 @@ func (c *derivation) addServiceEntries(network *intent.Network) {
 	isProvider, fallbackMTU := network.Provider != nil, uint16(defaultMTU)
 	if isProvider {
 		c.addEntry(partition, entry.Provider{
-			PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN, HasGuards: c.hasGuards(),
+			PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN, HasVersion4Flows: c.hasVersion4Flows(),
 		}.Encode())
 		fallbackMTU = 0
 	}
@@ -98,7 +98,7 @@ func (c *derivation) addLocalServiceEntries(local entry.PartitionID, port *inten
 	}
 	if port.IsSecurityDisabled || len(port.Pairs) > 0 {
 		security := entry.PortSecurity{Slot: slot, IsDisabled: port.IsSecurityDisabled}
-		if c.hasGuards() {
+		if c.hasVersion4Flows() {
 			security.MAC = port.MAC
 		}
 		c.addEntry(local, security.Encode())
@@ -114,7 +114,7 @@ func (c *derivation) addLocalServiceEntries(local entry.PartitionID, port *inten
 	}
 	for _, translation := range port.Translations {
 		c.addEntry(local, entry.FloatingIP{
-			Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP, HasGuards: c.hasGuards(),
+			Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP, HasVersion4Flows: c.hasVersion4Flows(),
 		}.Encode())
 	}
 }

@@ -16,7 +16,7 @@ const (
 	historySize = 32 << 20
 	recordSize  = int(unsafe.Sizeof(record{}))
 	// segmentLength is the number of records in one allocation. Growing a single
-	// slice would copy 20 MB under the hub's lock at peak load.
+	// slice would copy 20 MB under the session server's lock at peak load.
 	segmentLength = 512
 	// maxReusedPayloadSize limits the buffer that a new segment takes from an expired one.
 	maxReusedPayloadSize    = 64 * segmentLength

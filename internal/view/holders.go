@@ -30,32 +30,32 @@ func (k ResourceKey) GetPartition() entry.PartitionID {
 	return entry.PartitionID(k)
 }
 
-// Withdrawal says that a switch with an earlier version may have Resource through Container: a partition that
+// Removal says that a switch with an earlier version may have Resource through Container: a partition that
 // it contributed to, the former parent of a partition, or the port of a floating IP. Container is 0 for a deletion,
 // and Creation for the start of the resource's history.
-type Withdrawal struct{ Resource, Container ResourceKey }
+type Removal struct{ Resource, Container ResourceKey }
 
-// Creation is a Withdrawal.Container.
+// Creation is a Removal.Container.
 const Creation ResourceKey = resourceKeyFlag
 
-// appendWithdrawals takes what change removes from the views.
-func appendWithdrawals(withdrawals []Withdrawal, change intent.Change, records []entry.Record, dependencies []Dependency) []Withdrawal {
+// appendRemovals takes what change removes from the views.
+func appendRemovals(removals []Removal, change intent.Change, records []entry.Record, dependencies []Dependency) []Removal {
 	if change.Old == nil {
-		return append(withdrawals, Withdrawal{NewResourceKey(change.New.GetKind(), change.New.GetMetadata().ID), Creation})
+		return append(removals, Removal{NewResourceKey(change.New.GetKind(), change.New.GetMetadata().ID), Creation})
 	}
 	floating, isFloating := change.Old.(*intent.FloatingIP)
 	if change.New != nil && len(records)+len(dependencies) == 0 && !isFloating {
-		return withdrawals
+		return removals
 	}
-	key, start := NewResourceKey(change.Old.GetKind(), change.Old.GetMetadata().ID), len(withdrawals)
+	key, start := NewResourceKey(change.Old.GetKind(), change.Old.GetMetadata().ID), len(removals)
 	if change.New == nil {
-		withdrawals = append(withdrawals, Withdrawal{Resource: key})
+		removals = append(removals, Removal{Resource: key})
 	}
 	// A port alternates between a few partitions, so a short window removes most repetitions.
 	const window = 4
 	add := func(partition entry.PartitionID) {
-		if added := (Withdrawal{key, ResourceKey(partition)}); !slices.Contains(withdrawals[max(start, len(withdrawals)-window):], added) {
-			withdrawals = append(withdrawals, added)
+		if added := (Removal{key, ResourceKey(partition)}); !slices.Contains(removals[max(start, len(removals)-window):], added) {
+			removals = append(removals, added)
 		}
 	}
 	for _, removed := range records {
@@ -68,12 +68,12 @@ func appendWithdrawals(withdrawals []Withdrawal, change intent.Change, records [
 		add(entry.NewPartitionID(entry.PartitionNetwork, network.Number))
 	}
 	if isFloating && floating.Port != "" { // Its port derives its entries.
-		withdrawals = append(withdrawals, Withdrawal{key, NewResourceKey(intent.KindPort, floating.Port)})
+		removals = append(removals, Removal{key, NewResourceKey(intent.KindPort, floating.Port)})
 	}
 	for _, removed := range dependencies {
-		withdrawals = append(withdrawals, Withdrawal{ResourceKey(removed.Child), ResourceKey(removed.Parent)})
+		removals = append(removals, Removal{ResourceKey(removed.Child), ResourceKey(removed.Parent)})
 	}
-	return withdrawals
+	return removals
 }
 
 // ListPartitions returns the partitions to which resource contributes at featureVersion.
@@ -97,20 +97,20 @@ func ListPartitions(resource intent.Resource, featureVersion uint32) (partitions
 	return slices.Compact(partitions)
 }
 
-// A WithdrawalLog keeps at most 8 MiB.
+// A RemovalLog keeps at most 8 MiB.
 const (
-	withdrawalSegmentLength = 4096
-	maxWithdrawalSegments   = 128
+	removalSegmentLength = 4096
+	maxRemovalSegments   = 128
 )
 
-// WithdrawalLog holds the latest withdrawals. They lead to the switches that
+// RemovalLog holds the latest removals. They lead to the switches that
 // may still hold a resource which their views no longer have. It is safe for
 // concurrent use, and a search does not delay Append.
-type WithdrawalLog struct {
+type RemovalLog struct {
 	mutex sync.Mutex
 	// The elements of a segment are never overwritten.
-	segments []withdrawalSegment
-	// version is that of the last update, startVersion that of Reset, and horizon the last one with a dropped withdrawal.
+	segments []removalSegment
+	// version is that of the last update, startVersion that of Reset, and horizon the last one with a dropped removal.
 	version, startVersion, horizon uint64
 	// horizons has the hypervisors whose switches the log explains only from a later version.
 	horizons map[string]uint64
@@ -119,13 +119,13 @@ type WithdrawalLog struct {
 	deletions    DeletionHistory
 }
 
-type withdrawalSegment struct {
-	withdrawals []Withdrawal
+type removalSegment struct {
+	removals    []Removal
 	lastVersion uint64
 }
 
 // Reset starts the log at version, when the switches of hypervisors may hold any earlier one.
-func (l *WithdrawalLog) Reset(version uint64, hypervisors iter.Seq[string]) {
+func (l *RemovalLog) Reset(version uint64, hypervisors iter.Seq[string]) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.segments, l.version, l.startVersion, l.horizon, l.horizons = nil, version, version, 0, map[string]uint64{}
@@ -134,27 +134,27 @@ func (l *WithdrawalLog) Reset(version uint64, hypervisors iter.Seq[string]) {
 	}
 }
 
-// Append adds the withdrawals of the update at version, and drops the oldest ones.
-func (l *WithdrawalLog) Append(version uint64, update *Update) {
+// Append adds the removals of the update at version, and drops the oldest ones.
+func (l *RemovalLog) Append(version uint64, update *Update) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.version = version
 	if len(update.RemovedRoots)+len(update.AddedRoots) > 0 {
 		l.recordRoots(update)
 	}
-	for _, added := range update.Withdrawals {
-		if len(l.segments) == 0 || len(l.segments[len(l.segments)-1].withdrawals) == withdrawalSegmentLength {
-			if len(l.segments) == maxWithdrawalSegments {
+	for _, added := range update.Removals {
+		if len(l.segments) == 0 || len(l.segments[len(l.segments)-1].removals) == removalSegmentLength {
+			if len(l.segments) == maxRemovalSegments {
 				l.horizon, l.segments = max(l.horizon, l.segments[0].lastVersion), slices.Delete(l.segments, 0, 1)
 			}
-			l.segments = append(l.segments, withdrawalSegment{withdrawals: make([]Withdrawal, 0, withdrawalSegmentLength)})
+			l.segments = append(l.segments, removalSegment{removals: make([]Removal, 0, removalSegmentLength)})
 		}
 		last := &l.segments[len(l.segments)-1]
-		last.withdrawals, last.lastVersion = append(last.withdrawals, added), version
+		last.removals, last.lastVersion = append(last.removals, added), version
 	}
 }
 
-func (l *WithdrawalLog) recordRoots(update *Update) {
+func (l *RemovalLog) recordRoots(update *Update) {
 	if l.horizons == nil {
 		l.horizons = map[string]uint64{}
 	}
@@ -167,7 +167,7 @@ func (l *WithdrawalLog) recordRoots(update *Update) {
 	}
 	for _, removed := range update.RemovedRoots {
 		l.rootVersions[removed.Hypervisor] = l.version
-		// A hypervisor that is registered again gets another root, to which no withdrawal leads.
+		// A hypervisor that is registered again gets another root, to which no removal leads.
 		if addedRoots[removed.Hypervisor] != removed.Partition {
 			l.horizons[removed.Hypervisor] = l.version
 		}
@@ -175,21 +175,21 @@ func (l *WithdrawalLog) recordRoots(update *Update) {
 }
 
 // GetRootVersion returns the last version in the log that changed the tunnel IP of hypervisor, or 0.
-func (l *WithdrawalLog) GetRootVersion(hypervisor string) uint64 {
+func (l *RemovalLog) GetRootVersion(hypervisor string) uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.rootVersions[hypervisor]
 }
 
 // GetVersion returns the version of the last Append or Reset.
-func (l *WithdrawalLog) GetVersion() uint64 {
+func (l *RemovalLog) GetVersion() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.version
 }
 
 // ConfirmVersion records that the switches of hypervisors have reached version.
-func (l *WithdrawalLog) ConfirmVersion(version uint64, hypervisors []string) {
+func (l *RemovalLog) ConfirmVersion(version uint64, hypervisors []string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, hypervisor := range hypervisors {
@@ -200,7 +200,7 @@ func (l *WithdrawalLog) ConfirmVersion(version uint64, hypervisors []string) {
 // FindUnexplained returns those of hypervisors whose switches may precede minVersion, or the log, in
 // which case they may hold any resource. A switch at requiredVersion precedes neither.
 // A switch from before the log is explained if it has reached earlierFormVersion, from which on no form of the resources precedes the log.
-func (l *WithdrawalLog) FindUnexplained(hypervisors []string, minVersion, earlierFormVersion uint64) (unexplained map[string]bool, requiredVersion uint64) {
+func (l *RemovalLog) FindUnexplained(hypervisors []string, minVersion, earlierFormVersion uint64) (unexplained map[string]bool, requiredVersion uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	unexplained = map[string]bool{}
@@ -216,15 +216,15 @@ func (l *WithdrawalLog) FindUnexplained(hypervisors []string, minVersion, earlie
 	return unexplained, requiredVersion
 }
 
-// FindWithdrawals returns the withdrawals of the resources that are keys of resources.
-func (l *WithdrawalLog) FindWithdrawals(resources map[ResourceKey]bool) (found []Withdrawal) {
+// FindRemovals returns the removals of the resources that are keys of resources.
+func (l *RemovalLog) FindRemovals(resources map[ResourceKey]bool) (found []Removal) {
 	l.mutex.Lock()
 	segments := slices.Clone(l.segments)
 	l.mutex.Unlock()
 	for _, segment := range segments {
-		for _, withdrawal := range segment.withdrawals {
-			if _, isSelected := resources[withdrawal.Resource]; isSelected {
-				found = append(found, withdrawal)
+		for _, removal := range segment.removals {
+			if _, isSelected := resources[removal.Resource]; isSelected {
+				found = append(found, removal)
 			}
 		}
 	}

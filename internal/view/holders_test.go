@@ -11,8 +11,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
-func TestWithdrawalLogExplainsOnlySwitchesThatHaveReachedIt(t *testing.T) {
-	var log WithdrawalLog
+func TestRemovalLogExplainsOnlySwitchesThatHaveReachedIt(t *testing.T) {
+	var log RemovalLog
 	findUnexplained := func() []string {
 		unexplained, _ := log.FindUnexplained([]string{"earlier", "later"}, 0, math.MaxUint64)
 		return slices.Sorted(maps.Keys(unexplained))
@@ -27,16 +27,16 @@ func TestWithdrawalLogExplainsOnlySwitchesThatHaveReachedIt(t *testing.T) {
 	require.Equal(t, []string{"later"}, findUnexplained(), "its switch may still have the deleted root")
 	log.ConfirmVersion(11, []string{"later"})
 
-	log.Append(12, &Update{Withdrawals: make([]Withdrawal, withdrawalSegmentLength*maxWithdrawalSegments)})
+	log.Append(12, &Update{Removals: make([]Removal, removalSegmentLength*maxRemovalSegments)})
 	require.Empty(t, findUnexplained())
-	log.Append(13, &Update{Withdrawals: make([]Withdrawal, 1)})
+	log.Append(13, &Update{Removals: make([]Removal, 1)})
 	require.Equal(t, []string{"earlier", "later"}, findUnexplained())
 	log.ConfirmVersion(12, []string{"later"})
 	require.Equal(t, []string{"earlier"}, findUnexplained())
 }
 
-func TestDeletionsOutlastTheWithdrawals(t *testing.T) {
-	var log WithdrawalLog
+func TestDeletionsOutlastTheRemovals(t *testing.T) {
+	var log RemovalLog
 	deleteGroup := func(version uint64, id string, count int) {
 		group := &intent.SecurityGroup{}
 		group.GetMetadata().ID = id
@@ -47,8 +47,8 @@ func TestDeletionsOutlastTheWithdrawals(t *testing.T) {
 	}
 	deleteGroup(3, "first", 1)
 	deleteGroup(5, "second", 1)
-	require.Zero(t, findDeletion("first"), "the withdrawals have this deletion")
-	log.Append(6, &Update{Withdrawals: make([]Withdrawal, withdrawalSegmentLength*maxWithdrawalSegments+1)})
+	require.Zero(t, findDeletion("first"), "the removals have this deletion")
+	log.Append(6, &Update{Removals: make([]Removal, removalSegmentLength*maxRemovalSegments+1)})
 	require.Equal(t, []uint64{3, 5, 0}, []uint64{findDeletion("first"), findDeletion("second"), findDeletion("other")})
 
 	deleteGroup(7, "third", maxDeletionCount-1)

@@ -45,10 +45,10 @@ const (
 	directoryShardCount = 256
 )
 
-// families lists the kinds of partitions that have the number of one resource.
+// kindGroups lists the kinds of partitions that have the number of one resource.
 // Changes and views mostly use them together, so they are adjacent in memory,
 // have one key in the directory, and are allocated and released together.
-var families = [...][]entry.PartitionKind{
+var kindGroups = [...][]entry.PartitionKind{
 	{entry.PartitionNetwork, entry.PartitionAttachment},
 	{entry.PartitionRouter},
 	{entry.PartitionRules, entry.PartitionSources, entry.PartitionDestinations},
@@ -57,11 +57,11 @@ var families = [...][]entry.PartitionKind{
 	{entry.PartitionServices}, // Only some networks have it.
 }
 
-// familyPositions is the inverse of families.
-var familyPositions = func() (positions [16]struct{ family, offset uint32 }) {
-	for family, kinds := range families {
+// kindGroupPositions is the inverse of kindGroups.
+var kindGroupPositions = func() (positions [16]struct{ kindGroup, offset uint32 }) {
+	for kindGroup, kinds := range kindGroups {
 		for offset, kind := range kinds {
-			positions[kind].family, positions[kind].offset = uint32(family), uint32(offset)
+			positions[kind].kindGroup, positions[kind].offset = uint32(kindGroup), uint32(offset)
 		}
 	}
 	return positions
@@ -72,8 +72,8 @@ type partitionSet struct {
 	// A page is a slice, because the nil check of an array pointer would be one more cache miss.
 	pages     [][]partition
 	lastIndex partitionIndex
-	// freeIndexes and the values of directory are those of a family's first partition.
-	freeIndexes [len(families)][]partitionIndex
+	// freeIndexes and the values of directory are those of a kind group's first partition.
+	freeIndexes [len(kindGroups)][]partitionIndex
 	shards      [directoryShardCount]arena.Table
 	directory   *arena.Arena[uint32]
 }
@@ -82,9 +82,9 @@ func (s *partitionSet) get(index partitionIndex) *partition {
 	return &s.pages[index/partitionPageLength][index%partitionPageLength]
 }
 
-// locateID returns the position of id's family in the directory.
+// locateID returns the position of id's kind group in the directory.
 func (s *partitionSet) locateID(id entry.PartitionID) (shard *arena.Table, key uint32) {
-	key = 1 + id.Number()/directoryShardCount*uint32(len(families)) + familyPositions[id.Kind()].family
+	key = 1 + id.Number()/directoryShardCount*uint32(len(kindGroups)) + kindGroupPositions[id.Kind()].kindGroup
 	return &s.shards[id.Number()%directoryShardCount], key
 }
 
@@ -96,45 +96,45 @@ func (s *partitionSet) prefetchID(id entry.PartitionID) {
 func (s *partitionSet) findIndex(id entry.PartitionID) partitionIndex {
 	shard, key := s.locateID(id)
 	if first := s.directory.Find(*shard, key); first != nil {
-		return *first + familyPositions[id.Kind()].offset
+		return *first + kindGroupPositions[id.Kind()].offset
 	}
 	return 0
 }
 
 // insert returns the index of the partition with id, which it creates if necessary.
 func (s *partitionSet) insert(id entry.PartitionID) partitionIndex {
-	position := familyPositions[id.Kind()]
+	position := kindGroupPositions[id.Kind()]
 	first, found := s.directory.Insert(s.locateID(id))
 	if !found {
-		*first = s.allocateFamily(position.family, id.Number())
+		*first = s.allocateKindGroup(position.kindGroup, id.Number())
 	}
 	return *first + position.offset
 }
 
-func (s *partitionSet) allocateFamily(family, number uint32) (first partitionIndex) {
-	if free := s.freeIndexes[family]; len(free) > 0 {
-		first, s.freeIndexes[family] = free[len(free)-1], free[:len(free)-1]
+func (s *partitionSet) allocateKindGroup(kindGroup, number uint32) (first partitionIndex) {
+	if free := s.freeIndexes[kindGroup]; len(free) > 0 {
+		first, s.freeIndexes[kindGroup] = free[len(free)-1], free[:len(free)-1]
 	} else {
-		first, s.lastIndex = s.lastIndex+1, s.lastIndex+uint32(len(families[family]))
+		first, s.lastIndex = s.lastIndex+1, s.lastIndex+uint32(len(kindGroups[kindGroup]))
 		if int(s.lastIndex/partitionPageLength) == len(s.pages) {
 			s.pages = append(s.pages, make([]partition, partitionPageLength))
 		}
 	}
-	for offset, kind := range families[family] {
+	for offset, kind := range kindGroups[kindGroup] {
 		*s.get(first + uint32(offset)) = partition{number: number, kind: kind}
 	}
 	return first
 }
 
-// releaseIfUnused releases the family of the partition at index if all of it is unused. It ignores a free index.
+// releaseIfUnused releases the kind group of the partition at index if all of it is unused. It ignores a free index.
 func (s *partitionSet) releaseIfUnused(index partitionIndex) {
 	p := s.get(index)
 	if p.kind == 0 || p.isUsed() {
 		return
 	}
-	position := familyPositions[p.kind]
+	position := kindGroupPositions[p.kind]
 	first := index - position.offset
-	end := first + uint32(len(families[position.family]))
+	end := first + uint32(len(kindGroups[position.kindGroup]))
 	for member := first; member < end; member++ {
 		if s.get(member).isUsed() {
 			return
@@ -144,5 +144,5 @@ func (s *partitionSet) releaseIfUnused(index partitionIndex) {
 	for member := first; member < end; member++ {
 		s.get(member).kind = 0
 	}
-	s.freeIndexes[position.family] = append(s.freeIndexes[position.family], first)
+	s.freeIndexes[position.kindGroup] = append(s.freeIndexes[position.kindGroup], first)
 }

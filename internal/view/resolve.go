@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
-	"github.com/nalora-cloud/holdfast/internal/prefetch"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 )
 
 // Reaching an entry takes up to four dependent cache misses: the directory, the

@@ -5,7 +5,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
-	"github.com/nalora-cloud/holdfast/internal/prefetch"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 	"github.com/nalora-cloud/holdfast/internal/view/arena"
 )
 

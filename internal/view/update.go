@@ -15,8 +15,8 @@ type Update struct {
 	Removed, Added                         []entry.Record
 	RemovedDependencies, AddedDependencies []Dependency
 	RemovedRoots, AddedRoots               []Root
-	// Withdrawals is for a WithdrawalLog. The Store ignores it.
-	Withdrawals []Withdrawal
+	// Removals is for a RemovalLog. The Store ignores it.
+	Removals []Removal
 	// EnteredEntryCount is set by Store.Apply: the entries of each partition that enters a subscriber's view, summed over the subscribers.
 	EnteredEntryCount int
 }
@@ -50,6 +50,6 @@ func (u *Update) Reset() {
 		resetScratch(u.Removed), resetScratch(u.Added),
 		resetScratch(u.RemovedDependencies), resetScratch(u.AddedDependencies),
 		resetScratch(u.RemovedRoots), resetScratch(u.AddedRoots),
-		resetScratch(u.Withdrawals), 0,
+		resetScratch(u.Removals), 0,
 	}
 }

@@ -19,7 +19,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
-	"github.com/nalora-cloud/holdfast/internal/durable"
+	"github.com/nalora-cloud/holdfast/internal/platform/durable"
 )
 
 // backgroundRetryDelay paces Pebble, which repeats a failed flush or compaction at once and without end.

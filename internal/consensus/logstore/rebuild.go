@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
-	"github.com/nalora-cloud/holdfast/internal/durable"
+	"github.com/nalora-cloud/holdfast/internal/platform/durable"
 )
 
 // rebuiltSuffix names the copy of a store. The copy is complete if the store itself is absent.

@@ -30,7 +30,7 @@ type batchState struct {
 	// batchEndIndexes has the last index of the latest batches, oldest first.
 	batchEndIndexes [maxEagerBatches]uint64
 	lastBatchLength int
-	fences          fenceState
+	preconditions   preconditionState
 }
 
 type acceptedRelay struct {
@@ -52,7 +52,7 @@ func (r *Replica) receiveRelay(from *peer, relay *schema.Relay) {
 	for i, proposal := range relay.Proposals {
 		accepted.proposals = relay.Proposals[i : i+1]
 		switch {
-		case proposal.Fence != 0 && !r.admitFence(proposal):
+		case proposal.Fence != 0 && !r.admitPrecondition(proposal):
 			r.refuseRelay(accepted, schema.Reason_REASON_STALE_FENCE, "")
 		case proposal.Change == nil:
 			commands.proposals = append(commands.proposals, proposal)
@@ -85,12 +85,12 @@ func (r *Replica) refuseBatch() {
 	for _, relay := range append(r.batch, r.changes...) {
 		r.refuseRelay(relay, schema.Reason_REASON_RETRY, "")
 	}
-	r.batchState = batchState{fences: fenceState{minFence: r.state.LastIndex}}
+	r.batchState = batchState{preconditions: preconditionState{minPreconditionIndex: r.state.LastIndex}}
 }
 
 // appendBatch appends the batch if it is due, and returns the next deadline of proposals.
 func (r *Replica) appendBatch() time.Duration {
-	r.advanceFence() // The batch must not count toward the index of a membership change.
+	r.advancePreconditions() // The batch must not count toward the index of a membership change.
 	wakeAt := never
 	isBusy := r.lastBatchLength >= busyBatchLength || r.state.CommitIndex < r.batchEndIndexes[0]
 	if len(r.batch) > 0 && r.now < r.nextBatchAt && isBusy {
@@ -98,7 +98,7 @@ func (r *Replica) appendBatch() time.Duration {
 	} else if len(r.batch) > 0 {
 		r.proposeBatch()
 	}
-	r.advanceFence()
+	r.advancePreconditions()
 	if len(r.queued) > 0 && r.leader != nil {
 		wakeAt = min(wakeAt, r.dispatchAt)
 	}

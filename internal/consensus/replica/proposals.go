@@ -157,7 +157,7 @@ func (r *Replica) receiveRefusal(refusal *schema.Refusal) {
 		case refusal.Reason == schema.Reason_REASON_INVALID:
 			proposal.Finish(nil, Refuse(fmt.Errorf("%w: %s", ErrInvalidChange, refusal.Detail)))
 		case refusal.Reason == schema.Reason_REASON_STALE_FENCE:
-			proposal.Finish(nil, Refuse(ErrStaleFence))
+			proposal.Finish(nil, Refuse(ErrStalePrecondition))
 		case r.isQueueTimeoutExpired(proposal):
 			proposal.Finish(nil, Refuse(ErrNoMajority))
 		default:

@@ -5,7 +5,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 )
 
 const (

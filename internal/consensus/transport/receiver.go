@@ -10,10 +10,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nalora-cloud/holdfast/internal/connlimit"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/connlimit"
+	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
-	"github.com/nalora-cloud/holdfast/internal/fastexit"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/platform/fastexit"
+	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 

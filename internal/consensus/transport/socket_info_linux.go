@@ -4,7 +4,7 @@ import (
 	"syscall"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
-	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
+	"github.com/nalora-cloud/holdfast/internal/transport/tcpinfo"
 )
 
 func getSocketInfo(socket syscall.RawConn) (socketInfo, error) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 )
 
 // stallPollInterval is how often a stream with held frames checks whether its stall has ended.

@@ -20,10 +20,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
-	"github.com/nalora-cloud/holdfast/internal/dial"
-	"github.com/nalora-cloud/holdfast/internal/egress"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/dial"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
+	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/connlimit"
-	"github.com/nalora-cloud/holdfast/internal/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/connlimit"
+	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 )
 
 // Caller is the authenticated client of a connection.

@@ -33,7 +33,7 @@ func ConvertError(err error) error {
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, consensus.ErrOverloaded):
 		return NewRefusal(ReasonOverloaded, err)
-	case errors.Is(err, consensus.ErrStaleFence):
+	case errors.Is(err, consensus.ErrStalePrecondition):
 		return NewDetailedRefusal(connect.CodeUnavailable, err, &holdfastv1.Refused{Reason: ReasonConflict, RetryAfterMs: conflictRetryMilliseconds})
 	case errors.Is(err, consensus.ErrClosed):
 		return NewRefusal(ReasonShuttingDown, err)

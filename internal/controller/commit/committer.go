@@ -35,7 +35,7 @@ type Transaction struct {
 	// only if no proposal can ever take effect.
 	finish func(version uint64, err error)
 	// fence is nil unless the command belongs to a maintenance call.
-	fence *consensus.Fence
+	fence *consensus.Precondition
 	// charge is set for a transaction.
 	charge Charge
 	// needsAuthorization makes startTransactions call startAfterAuthorization.
@@ -259,7 +259,7 @@ func (c *committer) commitCommand(ctx context.Context, command *intent.Command, 
 	if err != nil {
 		return 0, connect.NewError(connect.CodeInternal, err)
 	}
-	return (&Transaction{ctx: ctx, command: encoded, requestID: requestID, fence: consensus.GetFence(ctx)}).waitForOutcome(c.startCommits)
+	return (&Transaction{ctx: ctx, command: encoded, requestID: requestID, fence: consensus.GetPrecondition(ctx)}).waitForOutcome(c.startCommits)
 }
 
 func decodeResult(applied consensus.Result) (uint64, error) {

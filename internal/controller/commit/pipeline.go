@@ -80,7 +80,7 @@ func (p *Pipeline) Run(ctx context.Context, nodeDone <-chan struct{}) {
 	tasks.Wait()
 }
 
-// CommitCommand replicates command, which must carry requestID, without admission and with the consensus.Fence of ctx.
+// CommitCommand replicates command, which must carry requestID, without admission and with the consensus.Precondition of ctx.
 // It returns the version at which it took effect.
 func (p *Pipeline) CommitCommand(ctx context.Context, command *intent.Command, requestID string) (uint64, error) {
 	return p.committer.commitCommand(ctx, command, requestID)

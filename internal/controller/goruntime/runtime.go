@@ -11,7 +11,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/nalora-cloud/holdfast/internal/hugepage"
+	"github.com/nalora-cloud/holdfast/internal/platform/hugepage"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 

@@ -19,9 +19,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi/peerapiconnect"
-	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/dial"
 )
 
 const (

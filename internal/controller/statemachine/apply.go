@@ -20,7 +20,7 @@ const (
 	maxGroupBytes = 16 << 10
 	// pipelineDepth is the number of groups that are between preparation and publication.
 	pipelineDepth = 32
-	// maxPublishedGroups bounds how long Apply holds the hub's lock.
+	// maxPublishedGroups bounds how long Apply holds the session server's lock.
 	maxPublishedGroups = 12
 )
 
@@ -51,10 +51,10 @@ func (m *Machine) Apply(entries []consensus.Entry) [][]byte {
 	results := make([][]byte, 0, len(entries))
 	first := &m.groups[0]
 	m.mutex.Lock()
-	targets, hub := m.state.GetTargets(), m.observers.Hub
+	targets, sessionServer := m.state.GetTargets(), m.observers.SessionServer
 	m.mutex.Unlock()
-	if hub != nil {
-		defer func(startedAt time.Time) { hub.RecordBatch(time.Since(startedAt)) }(time.Now())
+	if sessionServer != nil {
+		defer func(startedAt time.Time) { sessionServer.RecordBatch(time.Since(startedAt)) }(time.Now())
 	}
 	firstEntries, laterEntries := splitGroup(entries)
 	if len(laterEntries) == 0 {
@@ -75,7 +75,7 @@ func (m *Machine) Apply(entries []consensus.Entry) [][]byte {
 	})
 	stages.Go(func() {
 		for group := range executed {
-			// The hub's lock is contended, so one acquisition serves all groups that are waiting.
+			// The session server's lock is contended, so one acquisition serves all groups that are waiting.
 			groups := []*entryGroup{group}
 			for range min(len(executed), maxPublishedGroups-1) {
 				groups = append(groups, <-executed)
@@ -153,7 +153,7 @@ func (m *Machine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
 		// The slices of outcome are valid only until the next command.
 		group.changes[position] = slices.Clone(outcome.Changes)
 		m.Feed.Append(entry.Index, group.changes[position])
-		m.Withdrawals.RecordDeletions(entry.Index, group.changes[position])
+		m.Removals.RecordDeletions(entry.Index, group.changes[position])
 		group.speculated[position], isWriting = outcome.Speculated, outcome.Speculated != nil
 		group.executions[position] = describeExecution(&group.prepared[position], outcome.Cost, len(entry.Command))
 		publication := &group.publications[position]
@@ -215,7 +215,7 @@ func (m *Machine) executeCommand(entry consensus.Entry, prepared *intent.Prepare
 	if outcome.SettingsChanged {
 		if prepared.BeginsIncarnation() {
 			m.incarnationVersion.Store(entry.Index)
-			m.Withdrawals.BeginIncarnation(entry.Index)
+			m.Removals.BeginIncarnation(entry.Index)
 		}
 		m.publishSettings()
 	}
@@ -225,7 +225,7 @@ func (m *Machine) executeCommand(entry consensus.Entry, prepared *intent.Prepare
 // publishGroups leaves groups ready for prepareEntries.
 func (m *Machine) publishGroups(groups []*entryGroup) {
 	for _, group := range groups {
-		if group.observers.Hub == nil {
+		if group.observers.SessionServer == nil {
 			continue
 		}
 		for position, changes := range group.changes[:len(group.entries)] {
@@ -233,12 +233,12 @@ func (m *Machine) publishGroups(groups []*entryGroup) {
 				group.publications[position].Update = &group.updates[position]
 				deriveUpdate(changes, group.speculated[position], &group.updates[position])
 			}
-			m.Withdrawals.Append(group.entries[position].Index, &group.updates[position])
+			m.Removals.Append(group.entries[position].Index, &group.updates[position])
 			m.publications = append(m.publications, group.publications[position])
 		}
 	}
 	if len(m.publications) > 0 {
-		groups[len(groups)-1].observers.Hub.Publish(m.publications...)
+		groups[len(groups)-1].observers.SessionServer.Publish(m.publications...)
 		m.publications = m.publications[:0]
 		m.chargeGroups(groups)
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 func TestApplyPublishesEveryEntryOfAnyBatchSize(t *testing.T) {
-	hub := newTestHub(t)
+	sessionServer := newTestHub(t)
 	machine, reference, generator := New(), intent.NewStateAt(intent.FeatureVersion1), intenttest.NewGeneratorAt(1, intent.FeatureVersion1)
-	machine.Attach(Observers{Hub: hub})
+	machine.Attach(Observers{SessionServer: sessionServer})
 
 	const pipelineSize = maxGroupSize * pipelineDepth
 	for _, batchSize := range []int{1, maxGroupSize, maxGroupSize + 1, pipelineSize, pipelineSize + 1, 5*pipelineSize + 3, 2} {
@@ -40,7 +40,7 @@ func TestApplyPublishesEveryEntryOfAnyBatchSize(t *testing.T) {
 		}
 		require.Equal(t, expectedFailures, failures, "batch size %d", batchSize)
 		for _, hypervisor := range intenttest.ListHypervisors() {
-			version, records := hub.GetRecords(hypervisor)
+			version, records := sessionServer.GetRecords(hypervisor)
 			require.Equal(t, reference.GetVersion(), version)
 			require.ElementsMatch(t, view.Compute(reference.Snapshot(), hypervisor), records, "batch size %d, %s", batchSize, hypervisor)
 		}

@@ -17,13 +17,13 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/bench/workload"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/goruntime"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
-	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
 var (
@@ -32,12 +32,12 @@ var (
 	benchmarkBulkLoad = flag.String("bulk-load", string(workload.BulkBoth), "the large transactions of BenchmarkApply: both or transaction")
 )
 
-func newTestHub(t testing.TB) *session.Hub {
+func newTestHub(t testing.TB) *session.Server {
 	authority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleController, Name: "controller-0"})
 	require.NoError(t, err)
-	return session.NewHub(session.Config{Credentials: credentials, GetClusterID: func() string { return "cluster" }})
+	return session.NewServer(session.Config{Credentials: credentials, GetClusterID: func() string { return "cluster" }})
 }
 
 // benchmarkLog feeds a Machine with entries whose log time advances at the profile's rate.
@@ -51,7 +51,7 @@ func newBenchmarkMachine(b *testing.B) *Machine {
 	machine := New()
 	machine.state = intent.NewState()
 	if *benchmarkPublish {
-		machine.Attach(Observers{Hub: newTestHub(b)})
+		machine.Attach(Observers{SessionServer: newTestHub(b)})
 	}
 	return machine
 }

@@ -59,5 +59,5 @@ func (m *Machine) GetIncarnationVersion() uint64 { return m.incarnationVersion.L
 // NeedsCheckpoint reports whether a restart from the last checkpoint would make first creations await a switch again.
 func (m *Machine) NeedsCheckpoint() bool {
 	saved, _ := m.savedVersions.Load().(map[string]uint64)
-	return m.Withdrawals.HasConfirmedHorizon(saved)
+	return m.Removals.HasConfirmedHorizon(saved)
 }

@@ -21,7 +21,7 @@ import (
 // Machine is the consensus.StateMachine. Its methods are safe for concurrent use, apart from those of that interface.
 type Machine struct {
 	settings atomic.Pointer[intent.Settings]
-	// history is stored before the hub learns of any version that it names.
+	// history is stored before the session server learns of any version that it names.
 	history                                                     atomic.Pointer[loghistory.Table]
 	transactionCount, speculationHitCount, speculationMissCount atomic.Uint64
 	// requestBytes and attemptExpiry are State.EstimateRequestBytes and State.GetAttemptExpiry.
@@ -35,8 +35,8 @@ type Machine struct {
 	lastStamp atomic.Pointer[logStamp]
 	// uploadCount is the length of uploads.
 	uploadCount atomic.Int32
-	// Withdrawals tells a wait which switches held a resource before it moved or was deleted.
-	Withdrawals view.WithdrawalLog
+	// Removals tells a wait which switches held a resource before it moved or was deleted.
+	Removals view.RemovalLog
 	// Feed has been given every version that a reader of state can see.
 	Feed *watch.Feed
 
@@ -56,9 +56,9 @@ type Machine struct {
 	executions   []admission.Execution
 }
 
-// Observers receive the effects of the log. Only Hub is required, and the functions must not block.
+// Observers receive the effects of the log. Only SessionServer is required, and the functions must not block.
 type Observers struct {
-	Hub *session.Hub
+	SessionServer *session.Server
 	// OnSettings receives the current settings, and each change before any caller learns of it.
 	OnSettings func(*intent.Settings)
 	// OnExecutions receives the cost of the entries that have been published.
@@ -110,17 +110,17 @@ func (m *Machine) advanceHistory(entry consensus.Entry) {
 func (m *Machine) publishState() {
 	m.history.Store(m.state.Peek().GetHistory())
 	m.publishSettings()
-	if m.observers.Hub != nil {
-		m.Withdrawals.Reset(m.state.GetVersion(), m.state.Peek().ScanMasteredHypervisors())
+	if m.observers.SessionServer != nil {
+		m.Removals.Reset(m.state.GetVersion(), m.state.Peek().ScanMasteredHypervisors())
 		defer m.state.ReleaseSnapshot()
-		m.observers.Hub.Reset(m.state.GetVersion(), view.DeriveState(m.state.ShareSnapshot()))
+		m.observers.SessionServer.Reset(m.state.GetVersion(), view.DeriveState(m.state.ShareSnapshot()))
 	}
 }
 
 // Checkpoint is ShareSnapshot, with a checkpointTrailer.
 func (m *Machine) Checkpoint() (payload io.WriterTo, release func()) {
 	snapshot, release := m.ShareSnapshot()
-	trailer := checkpointTrailer{m.Withdrawals.ExportDeletions(), m.GetIncarnationVersion()}
+	trailer := checkpointTrailer{m.Removals.ExportDeletions(), m.GetIncarnationVersion()}
 	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
 	return &checkpointPayload{snapshot, trailer}, release
 }
@@ -143,7 +143,7 @@ func (m *Machine) Restore(index uint64, reader io.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = state
-	m.Withdrawals.ImportDeletions(trailer.Deletions)
+	m.Removals.ImportDeletions(trailer.Deletions)
 	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
 	m.incarnationVersion.Store(trailer.IncarnationVersion)
 	m.attemptExpiry.Store(state.GetAttemptExpiry())

@@ -21,8 +21,8 @@ import (
 
 // The reference executes every commit itself, because nothing starts a speculation on it.
 func TestUploadsArePublishedAlikeWithAndWithoutSpeculationOrRestore(t *testing.T) {
-	hub, machine, reference := newTestHub(t), New(), intent.NewStateAt(intent.FeatureVersion1)
-	machine.Attach(Observers{Hub: hub})
+	sessionServer, machine, reference := newTestHub(t), New(), intent.NewStateAt(intent.FeatureVersion1)
+	machine.Attach(Observers{SessionServer: sessionServer})
 	applyCommands := func(commands ...*intent.Command) {
 		var entries []consensus.Entry
 		for _, command := range commands {
@@ -66,7 +66,7 @@ func TestUploadsArePublishedAlikeWithAndWithoutSpeculationOrRestore(t *testing.T
 		snapshot, release := machine.ShareSnapshot()
 		for _, hypervisor := range []string{"hv-0", "hv-1", "hv-11", "hv-19"} {
 			expected := view.Compute(reference.Snapshot(), hypervisor)
-			_, records := hub.GetRecords(hypervisor)
+			_, records := sessionServer.GetRecords(hypervisor)
 			require.Equal(t, sortRecords(expected), sortRecords(records), "round %d, %s", round, hypervisor)
 			require.Equal(t, expected, sortRecords(view.Compute(snapshot, hypervisor)), "round %d, %s", round, hypervisor)
 		}

@@ -3,7 +3,7 @@ package pagetree
 import (
 	"slices"
 
-	"github.com/nalora-cloud/holdfast/internal/prefetch"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 )
 
 const (

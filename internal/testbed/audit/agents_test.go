@@ -15,9 +15,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/process"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/bench/process"
 )
 
 const pollPeriod = 20 * time.Millisecond

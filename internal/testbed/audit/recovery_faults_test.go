@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
 )
 
 // recoveryAllowance is that of "Outages" in docs/guarantees.md for a disk that is not proven.

@@ -12,9 +12,9 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/underlay"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
-	"github.com/nalora-cloud/holdfast/internal/testbed/underlay"
 )
 
 const agentPort = underlay.FirstPort + 2

@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/slot"
 )
 

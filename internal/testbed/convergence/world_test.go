@@ -18,11 +18,11 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller"
-	"github.com/nalora-cloud/holdfast/internal/datagram"
-	"github.com/nalora-cloud/holdfast/internal/dial"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/simnet"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
+	"github.com/nalora-cloud/holdfast/internal/transport/dial"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
 )
 

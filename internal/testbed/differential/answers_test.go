@@ -77,7 +77,7 @@ func (o *oracle) permitAnnouncements() {
 					const agentMAC = "02:48:46:00:00:43"
 					probe := encodeARP(1, "ff:ff:ff:ff:ff:ff", agentMAC, netip.MustParseAddrPort("0.0.0.0:0"), "00:00:00:00:00:00", netip.AddrPortFrom(address, 0))
 					o.announcements[delivery{v, string(padFrame(probe))}] = true
-					if receiving.hasGuards && slices.Contains(port.Ips, address.String()) {
+					if receiving.hasVersion4Flows && slices.Contains(port.Ips, address.String()) {
 						request := encodeARP(1, "ff:ff:ff:ff:ff:ff", agentMAC, netip.MustParseAddrPort("169.254.0.67:0"), "00:00:00:00:00:00", netip.AddrPortFrom(address, 0))
 						o.announcements[delivery{v, string(padFrame(request))}] = true
 					}

@@ -58,7 +58,7 @@ type run struct {
 }
 
 func runSeed(t *testing.T, seed uint64, featureVersion uint32) {
-	s, empty := newSite(t, featureVersion), world{hasGuards: featureVersion >= intent.FeatureVersion4}.clone()
+	s, empty := newSite(t, featureVersion), world{hasVersion4Flows: featureVersion >= intent.FeatureVersion4}.clone()
 	r := &run{
 		checker: &checker{fabric: s.fabric, permitted: map[delivery]int{}, sent: map[uint16]sentProbe{},
 			oracle: &oracle{worlds: []world{empty}, connections: map[connectionKey]connectionState{},

@@ -62,7 +62,7 @@ func (w world) findInboundPath(uplink vif, p packet) path {
 	port := w.ports[w.floatingIPs[p.server.Addr().String()].GetPort()]
 	router, gateway := w.findGateway(port.GetNetwork())
 	isInside := slices.ContainsFunc(router.GetInterfaces(), func(other *holdfastv1.RouterInterface) bool { return w.containsAddress(other.Network, p.client.Addr()) })
-	if !w.hasGuards {
+	if !w.hasVersion4Flows {
 		isInside = w.findOwner(w.getTenant(port), p.client.Addr()) != nil
 	}
 	if gateway == nil || port.Hypervisor != uplink.getHypervisor() && port.MigrationTarget != uplink.getHypervisor() || isInside {
@@ -85,7 +85,7 @@ func (t *traffic) generateFloatingPackets(w world) (inbound []probe, replies [2]
 			fragmented.client, fragmented.payloadSize = netip.AddrPortFrom(client, sent.client.Port()+20000), 4000
 			forged.client = netip.AddrPortFrom(virtualAddress, sent.client.Port())
 			requests := []probe{sent, fragmented}
-			if !w.hasGuards && t.isUserspace {
+			if !w.hasVersion4Flows && t.isUserspace {
 				requests = requests[:1] // That datapath corrupts the fragments.
 			}
 			inbound = append(append(inbound, requests...), forged)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 )
 
 // pollSystemCall starts /proc/PID/syscall while a thread blocks in poll(3).

@@ -125,7 +125,7 @@ func listPaths(worlds []world, v vif, p packet) (paths []path) {
 			inputs = append(inputs, input)
 			for _, receiving := range worlds {
 				found := path{sender: sender, receiver: receiving.findReceiver(network, routed.destinationMAC)}
-				if port := receiving.ports[found.receiver.portID]; receiving.hasGuards && receiving.isForeign(port) && !slices.Contains(port.Ips, routed.server.Addr().String()) {
+				if port := receiving.ports[found.receiver.portID]; receiving.hasVersion4Flows && receiving.isForeign(port) && !slices.Contains(port.Ips, routed.server.Addr().String()) {
 					found.receiver = endpoint{}
 				}
 				if network == providerNetwork {
@@ -183,9 +183,9 @@ func (w world) isOfOtherTenant(port *holdfastv1.Port, address netip.Addr) bool {
 	host := w.getTenant(port)
 	owner := w.findOwner(host, address)
 	if owner == nil || owner.Network != port.Network && w.routers[host] == nil {
-		return w.hasGuards && w.isForeign(port)
+		return w.hasVersion4Flows && w.isForeign(port)
 	}
-	return w.hasGuards && cmp.Or(owner.Tenant, host) != cmp.Or(port.Tenant, host)
+	return w.hasVersion4Flows && cmp.Or(owner.Tenant, host) != cmp.Or(port.Tenant, host)
 }
 
 // isMember reports whether address is an IP of a port of group, or a single address among its pairs.

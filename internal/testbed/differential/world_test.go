@@ -30,15 +30,15 @@ type world struct {
 	ports       map[string]*holdfastv1.Port
 	floatingIPs map[string]*holdfastv1.FloatingIP
 	bindings    map[vif]string
-	// hasGuards selects the behavior of feature version 4 instead of 3.
-	hasGuards bool
+	// hasVersion4Flows selects the behavior of feature version 4 instead of 3.
+	hasVersion4Flows bool
 }
 
 func (w world) clone() world {
 	bindings := map[vif]string{}
 	maps.Copy(bindings, w.bindings)
 	return world{cloneResources(w.networks), cloneResources(w.groups), cloneResources(w.rules), cloneResources(w.routers), cloneResources(w.ports),
-		cloneResources(w.floatingIPs), bindings, w.hasGuards}
+		cloneResources(w.floatingIPs), bindings, w.hasVersion4Flows}
 }
 
 func cloneResources[Resource proto.Message](resources map[string]Resource) map[string]Resource {

@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/bench/report"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovscluster"
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/report"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 )
 
 const (

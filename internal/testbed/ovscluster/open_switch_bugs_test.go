@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 )
 
 // Open vSwitch keeps the OpenFlow port of an interface that one transaction deletes and adds again, as libvirt does with a leftover one.

@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 )
 
 // movingGuest is on hv-0, with a download from its peer on hv-1, and a connection from that peer which the rule guest-1 admits.

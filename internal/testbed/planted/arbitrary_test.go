@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/bench/runner"
+	"github.com/nalora-cloud/holdfast/internal/bench/workload"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
-	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
 // Without a defect, the checker and a real cluster must also agree on

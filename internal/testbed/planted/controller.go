@@ -10,9 +10,9 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/workload"
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
-	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
 // The defects of a controller.

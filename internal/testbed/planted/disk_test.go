@@ -10,10 +10,10 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/client"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/workload"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
-	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
 // The cluster has no agents. Their receipts would keep it from resuming with

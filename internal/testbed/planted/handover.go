@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/bench/baseline"
+	"github.com/nalora-cloud/holdfast/internal/bench/history"
 	"github.com/nalora-cloud/holdfast/internal/flow"
-	"github.com/nalora-cloud/holdfast/internal/testbed/baseline"
-	"github.com/nalora-cloud/holdfast/internal/testbed/history"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 

@@ -8,11 +8,11 @@ import (
 
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/bench/baseline"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/bench/history"
+	"github.com/nalora-cloud/holdfast/internal/bench/runner"
 	"github.com/nalora-cloud/holdfast/internal/flow"
-	"github.com/nalora-cloud/holdfast/internal/testbed/baseline"
-	"github.com/nalora-cloud/holdfast/internal/testbed/cluster"
-	"github.com/nalora-cloud/holdfast/internal/testbed/history"
-	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
 )
 
 // Defect names a planted defect. The empty Defect is none.

@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/bench/checker"
+	"github.com/nalora-cloud/holdfast/internal/bench/report"
+	"github.com/nalora-cloud/holdfast/internal/bench/runner"
+	"github.com/nalora-cloud/holdfast/internal/bench/scenario"
+	"github.com/nalora-cloud/holdfast/internal/bench/workload"
 	"github.com/nalora-cloud/holdfast/internal/cli"
-	"github.com/nalora-cloud/holdfast/internal/testbed/checker"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
-	"github.com/nalora-cloud/holdfast/internal/testbed/report"
-	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
-	"github.com/nalora-cloud/holdfast/internal/testbed/scenario"
-	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
 func TestMain(m *testing.M) {

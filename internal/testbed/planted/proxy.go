@@ -15,8 +15,8 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/bench/topology"
 	"github.com/nalora-cloud/holdfast/internal/pki"
-	"github.com/nalora-cloud/holdfast/internal/testbed/topology"
 )
 
 // commitTimeout is how long the proxy waits for a commit before it acknowledges without one.

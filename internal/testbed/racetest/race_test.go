@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/checker"
+	"github.com/nalora-cloud/holdfast/internal/bench/checker"
+	"github.com/nalora-cloud/holdfast/internal/bench/runner"
+	"github.com/nalora-cloud/holdfast/internal/bench/workload"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/runner"
-	"github.com/nalora-cloud/holdfast/internal/testbed/workload"
 )
 
 // Main fails the package if a controller or a fleet reports a race.

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/nalora-cloud/holdfast/internal/tcpinfo"
+	"github.com/nalora-cloud/holdfast/internal/transport/tcpinfo"
 )
 
 const (

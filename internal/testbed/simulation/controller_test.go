@@ -104,7 +104,7 @@ func (l *replicatedLog) waitForEntry(ctx context.Context, index uint64) (logEntr
 	}
 }
 
-// controller is a real hub on a replica of the simulated log.
+// controller is a real session server on a replica of the simulated log.
 type controller struct {
 	world       *world
 	name        string
@@ -112,12 +112,12 @@ type controller struct {
 	// running is closed while the process is paused, and peers while it is cut off from the log.
 	running, peers gate
 
-	mutex    sync.Mutex
-	log      *replicatedLog
-	hub      *session.Hub
-	listener *listener
-	stop     context.CancelFunc
-	lag      time.Duration
+	mutex         sync.Mutex
+	log           *replicatedLog
+	sessionServer *session.Server
+	listener      *listener
+	stop          context.CancelFunc
+	lag           time.Duration
 	// hidesLag makes the controller report that it is current.
 	hidesLag bool
 	// proposalDelay holds each proposal back before it is committed.
@@ -136,16 +136,16 @@ func (c *controller) configure(change func(*controller)) {
 	change(c)
 }
 
-func (c *controller) getHub() (hub *session.Hub) {
-	c.configure(func(c *controller) { hub = c.hub })
-	return hub
+func (c *controller) getSessionServer() (sessionServer *session.Server) {
+	c.configure(func(c *controller) { sessionServer = c.sessionServer })
+	return sessionServer
 }
 
 // start restores a checkpoint from the middle of log and replays the rest.
 func (c *controller) start(log *replicatedLog) {
 	ctx, stop := context.WithCancel(c.world.ctx)
 	listener := newListener()
-	hub := session.NewHub(session.Config{
+	sessionServer := session.NewServer(session.Config{
 		DatagramSocket: listener.port,
 		Name:           c.name, Credentials: c.credentials, Logger: c.world.logger.With("controller", c.name),
 		GetClusterID: func() string { return log.clusterID }, GetHistory: log.getHistory, GetReplicaLag: c.getReplicaLag,
@@ -156,16 +156,16 @@ func (c *controller) start(log *replicatedLog) {
 	for _, member := range c.world.controllers {
 		placement = append(placement, protocol.Controller{Name: member.name, Address: member.name, Weight: 1})
 	}
-	hub.SetPlacement(placement)
+	sessionServer.SetPlacement(placement)
 	c.configure(func(c *controller) {
-		c.log, c.hub, c.listener, c.stop, c.isKilled = log, hub, listener, stop, false
+		c.log, c.sessionServer, c.listener, c.stop, c.isKilled = log, sessionServer, listener, stop, false
 		c.lastCurrent, c.currentSince = time.Now(), time.Now()
 	})
 	checkpointIndex := (log.getLastIndex() + 1) / 2
-	hub.Reset(checkpointIndex, view.DeriveState(log.getSnapshot(checkpointIndex)))
-	c.world.group.Go(func() { c.applyLog(ctx, log, hub, checkpointIndex) })
+	sessionServer.Reset(checkpointIndex, view.DeriveState(log.getSnapshot(checkpointIndex)))
+	c.world.group.Go(func() { c.applyLog(ctx, log, sessionServer, checkpointIndex) })
 	c.world.group.Go(func() {
-		if err := hub.Serve(ctx, listener); err != nil {
+		if err := sessionServer.Serve(ctx, listener); err != nil {
 			c.world.t.Error(err)
 		}
 	})
@@ -175,7 +175,7 @@ func (c *controller) kill() {
 	c.configure(func(c *controller) { c.stop(); c.isKilled = true })
 }
 
-func (c *controller) applyLog(ctx context.Context, log *replicatedLog, hub *session.Hub, checkpointIndex uint64) {
+func (c *controller) applyLog(ctx context.Context, log *replicatedLog, sessionServer *session.Server, checkpointIndex uint64) {
 	state := intent.NewState()
 	for index := uint64(1); ; index++ {
 		committed, found := log.waitForEntry(ctx, index)
@@ -198,11 +198,11 @@ func (c *controller) applyLog(ctx context.Context, log *replicatedLog, hub *sess
 		for _, acquisition := range outcome.Acquisitions {
 			acquisitions = append(acquisitions, session.Acquisition(acquisition))
 		}
-		hub.Publish(session.Publication{Version: index, Update: &update, Acquisitions: acquisitions})
+		sessionServer.Publish(session.Publication{Version: index, Update: &update, Acquisitions: acquisitions})
 	}
 }
 
-// getReplicaLag is called by the hub at least every 10 ms.
+// getReplicaLag is called by the session server at least every 10 ms.
 func (c *controller) getReplicaLag() (staleness, currentFor time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
-	"github.com/nalora-cloud/holdfast/internal/datagram"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 )
 
 // socketQueueLength is the number of datagrams in a receive buffer.
@@ -161,7 +161,7 @@ func TestBlockedDatagramsCauseNoFailover(t *testing.T) {
 						w.log.append(intent.NewTransactionCommand(generator.GenerateRequest()))
 						w.waitForDelivery(1500 * time.Millisecond)
 					}
-					require.Equal(w.t, !isBlocked, master.getHub().GetStatistics().DatagramSessions == 1)
+					require.Equal(w.t, !isBlocked, master.getSessionServer().GetStatistics().DatagramSessions == 1)
 				}
 				h.routes[master.name].blocksDatagrams = isBlockedAtStart
 				h.startAgent()
@@ -169,7 +169,7 @@ func TestBlockedDatagramsCauseNoFailover(t *testing.T) {
 				runLoad(true, 5*time.Second)
 				runLoad(false, 10*time.Second)
 				require.Equal(w.t, uint64(1), h.agent.GetStatus().Snapshots)
-				require.Equal(w.t, isBlockedAtStart, master.getHub().GetStatistics().DatagramFallbacks == 0)
+				require.Equal(w.t, isBlockedAtStart, master.getSessionServer().GetStatistics().DatagramFallbacks == 0)
 			})
 		})
 	}

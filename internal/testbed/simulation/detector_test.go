@@ -61,7 +61,7 @@ func (c *controller) publishVerdicts(suspects []*protocol.Suspect) {
 	if distort != nil {
 		suspects = distort(suspects)
 	}
-	c.getHub().SetSuspects(suspects, true)
+	c.getSessionServer().SetSuspects(suspects, true)
 }
 
 // distortVerdicts sets the distortion of controllers, or of all. nil ends it.

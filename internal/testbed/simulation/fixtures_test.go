@@ -95,7 +95,7 @@ func (h *hypervisor) query(kind protocol.Query_Kind) *protocol.Reply {
 
 func (h *hypervisor) sendQuery(query *protocol.Query) *protocol.Reply {
 	h.world.t.Helper()
-	reply, err := h.getMaster().getHub().Query(h.world.ctx, h.name, query)
+	reply, err := h.getMaster().getSessionServer().Query(h.world.ctx, h.name, query)
 	if err != nil || reply.Error != "" {
 		h.world.t.Fatalf("query %s: reply %v, error %v", query.Kind, reply, err)
 	}

@@ -140,7 +140,7 @@ func TestSlowSnapshotThatProgressesIsNotRestarted(t *testing.T) {
 			w.t.Errorf("the snapshot took %v, expected more than the progress timeout of 2s", duration)
 		}
 		h.expectMaster(ranked[1])
-		if started := ranked[1].getHub().GetStatistics().SessionsStarted; started != 1 {
+		if started := ranked[1].getSessionServer().GetStatistics().SessionsStarted; started != 1 {
 			w.t.Errorf("the snapshot was started %d times", started)
 		}
 	})
@@ -188,7 +188,7 @@ func TestAgentLeavesUnhealthyMaster(t *testing.T) {
 		"cut towards agent":  {func(h *hypervisor, c *controller) { h.routes[c.name].down.close() }, 300 * time.Millisecond},
 		"cut towards master": {func(h *hypervisor, c *controller) { h.routes[c.name].up.close() }, 2 * time.Second},
 		"stopping": {func(h *hypervisor, c *controller) {
-			if err := c.getHub().Drain(h.world.ctx); err != nil {
+			if err := c.getSessionServer().Drain(h.world.ctx); err != nil {
 				h.world.t.Error(err)
 			}
 		}, 20 * time.Millisecond},
@@ -346,12 +346,12 @@ func TestBlockedAgentDelaysNoOtherAndItsQueueIsBounded(t *testing.T) {
 			w.apply(deletions...)
 			w.waitForDelivery(100*time.Millisecond, healthy)
 		}
-		before := c.getHub().GetStatistics()
+		before := c.getSessionServer().GetStatistics()
 		blocked.routes[c.name].down.open()
 		w.waitForDelivery(deliveryBound)
 		// A transfer of 30,000 entries may be in progress. The rest of the backlog is at most the view.
 		const maxBacklogSize = (30_000 + 2000) * 16
-		if after := c.getHub().GetStatistics(); after.SessionsStarted != 2 || after.BytesSent-before.BytesSent > maxBacklogSize {
+		if after := c.getSessionServer().GetStatistics(); after.SessionsStarted != 2 || after.BytesSent-before.BytesSent > maxBacklogSize {
 			w.t.Errorf("got statistics %+v after %+v, expected no new session and at most %d more bytes", after, before, maxBacklogSize)
 		}
 	})
@@ -365,7 +365,7 @@ func TestTwoAgentsWithOneIdentityAreReported(t *testing.T) {
 		w.addHypervisor(h.name).startAgent()
 		w.waitUntil(deliveryBound, "a controller reports the duplicate", func() bool {
 			return slices.ContainsFunc(w.controllers, func(c *controller) bool {
-				return slices.ContainsFunc(c.getHub().ListSessions(), func(info session.Info) bool { return info.DuplicateIdentity })
+				return slices.ContainsFunc(c.getSessionServer().ListSessions(), func(info session.Info) bool { return info.DuplicateIdentity })
 			})
 		})
 	})
@@ -379,13 +379,13 @@ func TestWaitForVersionNamesOnlySwitchesThatHaveIt(t *testing.T) {
 		w.addHypervisor("hv-1").startAgent()
 		w.waitForDelivery(time.Second)
 		w.hypervisors[1].setFailure(context.Canceled)
-		hub, version := w.controllers[0].getHub(), w.apply(deletePort(7))
+		sessionServer, version := w.controllers[0].getSessionServer(), w.apply(deletePort(7))
 		ctx, cancel := context.WithTimeout(w.ctx, 10*time.Millisecond)
 		defer cancel()
-		if reached := hub.WaitForVersion(ctx, version, []string{"hv-0", "hv-1", "hv-2"}); !slices.Equal(reached, []string{"hv-0"}) {
+		if reached := sessionServer.WaitForVersion(ctx, version, []string{"hv-0", "hv-1", "hv-2"}); !slices.Equal(reached, []string{"hv-0"}) {
 			w.t.Errorf("got %v, expected only hv-0", reached)
 		}
-		if affected, known := hub.GetAffectedHypervisors(version); !known || !slices.Equal(affected, []string{"hv-0", "hv-1", "hv-2"}) {
+		if affected, known := sessionServer.GetAffectedHypervisors(version); !known || !slices.Equal(affected, []string{"hv-0", "hv-1", "hv-2"}) {
 			w.t.Errorf("got affected hypervisors %v, known %t", affected, known)
 		}
 	})
@@ -401,7 +401,7 @@ func TestPlacementOfALaggingControllerIsIgnored(t *testing.T) {
 		ranked[0].start(w.log)
 		ranked[0].peers.close()
 		ranked[0].configure(func(c *controller) { c.lastCurrent = time.Now().Add(-time.Hour) })
-		ranked[0].getHub().SetPlacement([]protocol.Controller{
+		ranked[0].getSessionServer().SetPlacement([]protocol.Controller{
 			{Name: ranked[1].name, Address: ranked[1].name, Weight: 1}, {Name: ranked[2].name, Address: ranked[2].name, Weight: 1},
 		})
 		time.Sleep(20 * time.Second)

@@ -101,7 +101,7 @@ func TestAgentPresentsItsReceiptWithoutAMajority(t *testing.T) {
 			time.Sleep(time.Second)
 			var receiptVersion uint64
 			for _, c := range w.controllers {
-				receiptVersion = max(receiptVersion, c.getHub().ListAgentVersionReports()[h.name].ReceiptVersion)
+				receiptVersion = max(receiptVersion, c.getSessionServer().ListAgentVersionReports()[h.name].ReceiptVersion)
 			}
 			if receiptVersion != version {
 				w.t.Fatalf("the controllers know a receipt for version %d, expected %d", receiptVersion, version)

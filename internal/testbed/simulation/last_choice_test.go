@@ -16,7 +16,7 @@ func TestAgentsLeaveACutOffMasterForAFullControllerWithoutWeight(t *testing.T) {
 	simulate(t, 1, 2, func(w *world) {
 		weighted, unweighted := w.controllers[0], w.controllers[1]
 		for _, c := range w.controllers {
-			c.getHub().SetPlacement([]protocol.Controller{{Name: weighted.name, Address: weighted.name, Weight: 1}, {Name: unweighted.name, Address: unweighted.name}})
+			c.getSessionServer().SetPlacement([]protocol.Controller{{Name: weighted.name, Address: weighted.name, Weight: 1}, {Name: unweighted.name, Address: unweighted.name}})
 		}
 		for index := range 100 {
 			h := w.addHypervisor(fmt.Sprint("hv-", index))
@@ -29,6 +29,6 @@ func TestAgentsLeaveACutOffMasterForAFullControllerWithoutWeight(t *testing.T) {
 		weighted.peers.close()
 		w.waitForDelivery(deliveryBound)
 		weighted.peers.open()
-		w.waitUntil(deliveryBound, "the agents have returned", func() bool { return unweighted.getHub().GetStatistics().Sessions == 0 })
+		w.waitUntil(deliveryBound, "the agents have returned", func() bool { return unweighted.getSessionServer().GetStatistics().Sessions == 0 })
 	})
 }

@@ -87,7 +87,7 @@ func (h *hypervisor) expectHoldUntilAdoption(expectedReason string) {
 	if after := h.GetState(); after != before || !strings.Contains(preview.HoldReason, expectedReason) || preview.Writes.Deletes == 0 {
 		w.t.Fatalf("the switch went from %+v to %+v; preview %v", before, after, preview)
 	}
-	if info := h.getMaster().getHub().ListSessions()[0]; info.HoldReason != preview.HoldReason || info.Version != 0 {
+	if info := h.getMaster().getSessionServer().ListSessions()[0]; info.HoldReason != preview.HoldReason || info.Version != 0 {
 		w.t.Fatalf("the master knows %+v", info)
 	}
 	expected := vswitch.Difference{Adds: preview.Writes.Adds, Modifies: preview.Writes.Modifies, Deletes: preview.Writes.Deletes}

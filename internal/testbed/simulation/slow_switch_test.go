@@ -52,12 +52,12 @@ func TestSlowWritesKeepDatagramsAndTheMaster(t *testing.T) {
 	for _, duration := range []time.Duration{250 * time.Millisecond, 4 * time.Second} {
 		t.Run(duration.String(), func(t *testing.T) {
 			runMonitoredScenario(t, useSlowSwitch(duration, 0), func(w *world, h *hypervisor) {
-				hub := h.getMaster().getHub()
+				sessionServer := h.getMaster().getSessionServer()
 				w.applyLoad(3 * time.Second)
 				version := w.apply(deletePort(7))
-				require.Equal(w.t, []string{h.name}, hub.WaitForVersion(w.ctx, version, []string{h.name}))
+				require.Equal(w.t, []string{h.name}, sessionServer.WaitForVersion(w.ctx, version, []string{h.name}))
 				require.GreaterOrEqual(w.t, h.GetState().Fence.Version, version)
-				require.Zero(w.t, hub.GetStatistics().DatagramFallbacks)
+				require.Zero(w.t, sessionServer.GetStatistics().DatagramFallbacks)
 				h.expectSnapshotCount(1)
 			})
 		})

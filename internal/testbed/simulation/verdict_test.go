@@ -46,7 +46,7 @@ func TestAgentLeavesMonitoredMaster(t *testing.T) {
 			c.peers.close()
 		}, 400 * time.Millisecond, "stale"},
 		"stopping": {func(h *hypervisor, c *controller) {
-			if err := c.getHub().Drain(h.world.ctx); err != nil {
+			if err := c.getSessionServer().Drain(h.world.ctx); err != nil {
 				h.world.t.Error(err)
 			}
 		}, 20 * time.Millisecond, "leaving"},
@@ -88,7 +88,7 @@ func TestSuspectedStandbyIsReplacedAheadOfTime(t *testing.T) {
 		ranked := w.rankControllers(h)
 		ranked[1].running.close()
 		time.Sleep(2200 * time.Millisecond)
-		if count := ranked[2].getHub().GetStatistics().Connections; count != 1 {
+		if count := ranked[2].getSessionServer().GetStatistics().Connections; count != 1 {
 			w.t.Fatalf("the third choice has %d connections, expected the standby", count)
 		}
 		ranked[0].running.close()
@@ -240,10 +240,10 @@ func TestHeartbeatsAreRareOnlyIfBothEndsAgree(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			test.run(t, func(config *agent.Config) { config.Tuning = test.tuning }, func(w *world, h *hypervisor) {
 				const duration = time.Minute
-				hub := h.getMaster().getHub()
-				before := hub.GetStatistics().MessagesSent
+				sessionServer := h.getMaster().getSessionServer()
+				before := sessionServer.GetStatistics().MessagesSent
 				time.Sleep(duration)
-				if count, expected := hub.GetStatistics().MessagesSent-before, uint64(duration/test.interval); count < expected || count > expected*13/10 {
+				if count, expected := sessionServer.GetStatistics().MessagesSent-before, uint64(duration/test.interval); count < expected || count > expected*13/10 {
 					w.t.Errorf("the master sent %d messages, expected one per %s", count, test.interval)
 				}
 			})
@@ -259,10 +259,10 @@ func TestStaleControllerSendsRareAndShortHeartbeats(t *testing.T) {
 			c.peers.close()
 		}
 		time.Sleep(5 * time.Second)
-		hub := h.getMaster().getHub()
-		before := hub.GetStatistics()
+		sessionServer := h.getMaster().getSessionServer()
+		before := sessionServer.GetStatistics()
 		time.Sleep(duration)
-		after := hub.GetStatistics()
+		after := sessionServer.GetStatistics()
 		count, size := after.MessagesByCause["heartbeat"]-before.MessagesByCause["heartbeat"], after.BytesByCause["heartbeat"]-before.BytesByCause["heartbeat"]
 		if expected := uint64(duration / protocol.RareHeartbeatInterval); count < expected/2 || count > expected*13/10 || size > count*maxHeartbeatSize {
 			w.t.Errorf("the master sent %d heartbeats of %d bytes in all, expected about %d of at most %d each", count, size, expected, maxHeartbeatSize)
@@ -278,7 +278,7 @@ func TestRareHeartbeatsDelayNeitherWaitNorReceipt(t *testing.T) {
 		for step := range 10 {
 			time.Sleep(time.Duration(1000+50*step) * time.Millisecond)
 			ctx, cancel := context.WithTimeout(w.ctx, 10*time.Millisecond)
-			if reached := h.getMaster().getHub().WaitForVersion(ctx, w.apply(deletePort(10+step)), []string{h.name}); len(reached) != 1 {
+			if reached := h.getMaster().getSessionServer().WaitForVersion(ctx, w.apply(deletePort(10+step)), []string{h.name}); len(reached) != 1 {
 				w.t.Errorf("the wait of step %d timed out", step)
 			}
 			cancel()
@@ -290,7 +290,7 @@ func TestRareHeartbeatsDelayNeitherWaitNorReceipt(t *testing.T) {
 			time.Sleep(1500 * time.Millisecond)
 			for range 3 {
 				if !slices.ContainsFunc(w.controllers, func(c *controller) bool {
-					return c.getHub().ListAgentVersionReports()[h.name].ReceiptVersion == version
+					return c.getSessionServer().ListAgentVersionReports()[h.name].ReceiptVersion == version
 				}) {
 					w.t.Fatalf("no controller has the receipt of version %d", version)
 				}

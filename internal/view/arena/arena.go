@@ -11,7 +11,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/nalora-cloud/holdfast/internal/prefetch"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 )
 
 // Word is the type of the keys and values of an Arena.

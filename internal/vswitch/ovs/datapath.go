@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
 )
 
 const (

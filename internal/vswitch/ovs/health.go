@@ -34,27 +34,27 @@ type observation struct {
 	routes       routeFindings
 }
 
-// duty names work that accompanies a write, and whose failure is a problem but does not fail the write.
-type duty string
+// auxiliaryTask names work that accompanies a write, and whose failure is a problem but does not fail the write.
+type auxiliaryTask string
 
 const (
-	dutyStateFile   duty = "save the switch's epoch and version"
-	dutyZoneFile    duty = "save the owners of the conntrack zones"
-	dutyLearnedFile duty = "save the learned flows"
-	dutyMeters      duty = "limit the ports' requests to the agent"
+	taskStateFile   auxiliaryTask = "save the switch's epoch and version"
+	taskZoneFile    auxiliaryTask = "save the owners of the conntrack zones"
+	taskLearnedFile auxiliaryTask = "save the learned flows"
+	taskMeters      auxiliaryTask = "limit the ports' requests to the agent"
 )
 
-// reportDuty takes the result of each attempt.
-func (s *Switch) reportDuty(attempted duty, err error) {
+// reportAuxiliaryTask takes the result of each attempt.
+func (s *Switch) reportAuxiliaryTask(attempted auxiliaryTask, err error) {
 	message := ""
 	if err != nil {
 		message = err.Error()
 	}
 	s.healthMutex.Lock()
-	isChanged := s.dutyErrors[attempted] != message
+	isChanged := s.auxiliaryErrors[attempted] != message
 	s.healthMutex.Unlock()
 	if isChanged {
-		s.updateHealth(func() { s.dutyErrors[attempted] = message })
+		s.updateHealth(func() { s.auxiliaryErrors[attempted] = message })
 	}
 }
 
@@ -125,8 +125,8 @@ func (s *Switch) computeHealth(o *observation, requirements vswitch.Requirements
 		Problems:     slices.Concat(s.databaseProblems, o.problems, tunnelProblems, s.limiterFindings.problems, o.listProviderProblems(requirements)),
 		LimitedSlots: s.limiterFindings.limitedSlots, UnreachablePeers: unreachablePeers, UnmappedNetworks: o.listUnmappedNetworks(requirements),
 	}
-	for _, failed := range slices.Sorted(maps.Keys(s.dutyErrors)) {
-		if message := s.dutyErrors[failed]; message != "" {
+	for _, failed := range slices.Sorted(maps.Keys(s.auxiliaryErrors)) {
+		if message := s.auxiliaryErrors[failed]; message != "" {
 			health.Problems = append(health.Problems, newProblem(vswitch.ScopeSetup, "cannot %s: %s", failed, message))
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 

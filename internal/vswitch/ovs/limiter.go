@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
-	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 

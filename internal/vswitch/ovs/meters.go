@@ -44,7 +44,7 @@ func (s *Switch) reportRefusedMeters(refused []flow.Meter) {
 	if len(refused) > 0 {
 		err = errors.New("the datapath refuses meters; if ovs-vswitchd has logged a broken meter implementation, upgrade it or reboot")
 	}
-	s.reportDuty(dutyMeters, err)
+	s.reportAuxiliaryTask(taskMeters, err)
 }
 
 // addMeters creates the meters of change. A flow whose meter the switch refuses is written without it, so that

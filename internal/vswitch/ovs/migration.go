@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
-	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
 	"github.com/nalora-cloud/holdfast/internal/wait"

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
-	"github.com/nalora-cloud/holdfast/internal/netns"
+	"github.com/nalora-cloud/holdfast/internal/platform/netns"
 )
 
 // runInSwitchNamespace calls function in the network namespace of ovs-vswitchd,

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/entry"
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 

@@ -113,7 +113,7 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 				handler = responder.New(learned, s.readView, learned.listRules())
 			}
 			err = errors.Join(err, handler.Tick())
-			s.reportDuty(dutyLearnedFile, learned.saveRules())
+			s.reportAuxiliaryTask(taskLearnedFile, learned.saveRules())
 		}
 		if err != nil && ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
 			lastWarning = time.Now()

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
 )
 
 // The interval between two listings of the zones doubles between these bounds, because each walks the conntrack table.

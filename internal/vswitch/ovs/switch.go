@@ -101,8 +101,8 @@ type Switch struct {
 	observation      *observation
 	limiterFindings  limiterFindings
 	databaseProblems []vswitch.Problem
-	// dutyErrors has the last failure of each duty that has not succeeded since.
-	dutyErrors map[duty]string
+	// auxiliaryErrors has the last failure of each auxiliary task that has not succeeded since.
+	auxiliaryErrors map[auxiliaryTask]string
 	// installedBindings is nil until the first call of SetInstalledBindings.
 	installedBindings vswitch.Bindings
 	health            atomic.Pointer[vswitch.Health]
@@ -147,7 +147,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s := &Switch{config: config, logger: logger, file: file, invalidated: make(chan struct{}, 1)}
 	s.maintenanceSignal, s.maintenance.filter.tableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
 	s.health.Store(&vswitch.Health{})
-	s.observation, s.dutyErrors = &observation{}, map[duty]string{}
+	s.observation, s.auxiliaryErrors = &observation{}, map[auxiliaryTask]string{}
 	s.migrationSignal, s.portSignal, s.relocationSignal = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.relocationPackets = make(chan responder.Packet, relocationQueueLength)
 	s.transferRequests = make(chan responder.TransferRequest, packetQueueLength)

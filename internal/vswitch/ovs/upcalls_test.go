@@ -9,7 +9,7 @@ import (
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
-	"github.com/nalora-cloud/holdfast/internal/testbed/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )

@@ -74,7 +74,7 @@ func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswi
 			return vswitch.Difference{}, err
 		}
 		if len(current) > 0 && (len(current) != len(desired) || !change.isEmpty()) {
-			if err := s.deleteLeftovers(fence, desired); err != nil {
+			if err := s.deleteResidualFlows(fence, desired); err != nil {
 				return change.difference, err
 			}
 		}
@@ -131,7 +131,9 @@ func (s *Switch) storeState(state storedState) {
 }
 
 // saveState does not fail. Without the file, a restarted agent is fenced as after a reboot, and by the role generation.
-func (s *Switch) saveState(state storedState) { s.reportDuty(dutyStateFile, s.file.saveState(state)) }
+func (s *Switch) saveState(state storedState) {
+	s.reportAuxiliaryTask(taskStateFile, s.file.saveState(state))
+}
 
 // writeChange flushes conntrack zones only as the master, so that a fenced write has no effect at all.
 func (s *Switch) writeChange(fence vswitch.Fence, mode vswitch.SynchronizeMode, change *tableChange) error {

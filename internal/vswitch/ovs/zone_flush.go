@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 

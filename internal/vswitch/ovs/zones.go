@@ -73,7 +73,7 @@ func (f *zoneOwnerFile) listReleased(used zoneOwners) (zones []uint16) {
 
 // recordOwners does not fail: the table must not depend on free space in the runtime directory.
 func (s *Switch) recordOwners(owners zoneOwners) {
-	s.reportDuty(dutyZoneFile, s.zones.saveOwners(owners))
+	s.reportAuxiliaryTask(taskZoneFile, s.zones.saveOwners(owners))
 }
 
 // collectZoneOwners returns the owners that flows assign.

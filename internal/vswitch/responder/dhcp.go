@@ -69,7 +69,7 @@ func (r *Responder) findLease(port *localPort) *lease {
 	if found.LeaseSeconds == 0 {
 		return nil
 	}
-	found.hasServerRoute = found.gateway == 0 && r.readLocalView().host.HasGuards
+	found.hasServerRoute = found.gateway == 0 && r.readLocalView().host.HasVersion4Flows
 	for _, index := range slices.Sorted(maps.Keys(dnsServers)) {
 		found.dnsServers = append(found.dnsServers, encodeIP(dnsServers[index])...)
 	}

@@ -259,7 +259,7 @@ func (r *Responder) refreshFlow(local *localView, network *networkView, key flow
 	case network.getFixedHolder(key.IP) != 0:
 		// A port has taken the address, perhaps only by being bound.
 		return errors.Join(r.deleteLearned(key), r.announceToGuests(local, []Neighbor{{key.Network, key.IP, network.getFixedHolder(key.IP)}}))
-	case local.host.HasGuards && learned.macs[0] == entry.GetFloatingMAC(key.IP) && len(network.listCandidateHosts(key.IP)) > 0:
+	case local.host.HasVersion4Flows && learned.macs[0] == entry.GetFloatingMAC(key.IP) && len(network.listCandidateHosts(key.IP)) > 0:
 		// The floating IP is gone, and a pair can have its address again.
 	case network.isCandidate(key.IP, learned.macs[0]), local.isProvider(key.Network) && local.mayBeHolder(network, Neighbor{key.Network, key.IP, learned.macs[0]}):
 		if isRefreshDue(learned.age) {

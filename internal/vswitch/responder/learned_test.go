@@ -152,7 +152,7 @@ func TestAnswerFromThePortsMACDelaysNoChangeOfIt(t *testing.T) {
 	const otherMAC entry.MAC = 0x02aa00000001
 	f, asker := newFixture(), Neighbor{IP: flow.FallbackServerIP, MAC: agentMAC}
 	f.deleteRecords(entry.KindHost)
-	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasGuards: true}.Encode())
+	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasVersion4Flows: true}.Encode())
 	f.addRecord(entry.PartitionLocalPorts, entry.PortAddressPair{Slot: 1}.Encode())
 	f.runTicks(t, 1)
 	require.Contains(t, f.frames, encodeARPRequest(asker, localIP))
@@ -164,7 +164,7 @@ func TestOwnIPsAreAskedInTurnAndProbedOnce(t *testing.T) {
 	const ipCount, otherMAC = 8, 0x02aa00000001
 	f, asker := newFixture(), Neighbor{IP: flow.FallbackServerIP, MAC: agentMAC}
 	f.deleteRecords(entry.KindHost)
-	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasGuards: true}.Encode())
+	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasVersion4Flows: true}.Encode())
 	f.addRecord(entry.PartitionLocalPorts, entry.PortAddressPair{Slot: 1}.Encode())
 	for ip := localIP + 1; ip < localIP+ipCount; ip++ {
 		f.addRecord(entry.PartitionLocalPorts, entry.PortIP{Slot: 1, IP: ip, MAC: localMAC, IsSecondary: true}.Encode())
@@ -192,7 +192,7 @@ func TestOwnIPsAreAskedInTurnAndProbedOnce(t *testing.T) {
 func TestDeletedFloatingIPReleasesItsAddress(t *testing.T) {
 	f := newFixture()
 	f.deleteRecords(entry.KindHost)
-	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasGuards: true}.Encode())
+	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasVersion4Flows: true}.Encode())
 	f.addRecord(entry.PartitionServices, entry.Provider{}.Encode())
 	f.addRecord(entry.PartitionNetwork, entry.Neighbor{IP: virtualIP, Owner: 1, Role: entry.RoleFloating}.Encode())
 	f.exchange(t, flow.RequestResolve, []byte("waiting packet"))
@@ -207,7 +207,7 @@ func TestVirtualIPWithoutAHolderIsSoughtOnThePhysicalNetwork(t *testing.T) {
 	knownbug.ExpectFailure(t, "no request for the physical network", func(t *testing.T) {
 		f := newFixture()
 		f.deleteRecords(entry.KindHost)
-		f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasGuards: true}.Encode())
+		f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasVersion4Flows: true}.Encode())
 		f.addRecord(entry.PartitionServices, entry.Provider{}.Encode())
 		f.exchange(t, flow.RequestResolve, []byte("waiting packet"))
 		f.runTicks(t, maxQueryAge)
@@ -219,7 +219,7 @@ func TestOwnIPWaitsForNoIPThatLacksAPair(t *testing.T) {
 	const highestIP = localIP + 1
 	f := newFixture()
 	f.deleteRecords(entry.KindHost)
-	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasGuards: true}.Encode())
+	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasVersion4Flows: true}.Encode())
 	f.addRecord(entry.PartitionLocalPorts, entry.PortIP{Slot: 1, IP: highestIP, MAC: localMAC, IsSecondary: true}.Encode())
 	f.addRecord(entry.PartitionLocalPorts, entry.PortAddressPair{Slot: 1, Prefix: entry.Prefix{IP: highestIP, Length: 32}}.Encode())
 	f.runTicks(t, 1)

@@ -38,7 +38,7 @@ func (r *Responder) learnFromProvider(packet *Packet) (err error) {
 // Before feature version 4, another tenant's port on another hypervisor may have a physical machine's MAC.
 func (l *localView) mayBeHolder(network *networkView, holder Neighbor) bool {
 	location := network.locations[holder.MAC]
-	return location == 0 || !l.host.HasGuards && location != l.host.TunnelIP || network.isCandidate(holder.IP, holder.MAC)
+	return location == 0 || !l.host.HasVersion4Flows && location != l.host.TunnelIP || network.isCandidate(holder.IP, holder.MAC)
 }
 
 // forgetFormerSegments deletes the next hops of each network that has moved to another VLAN or physical network.

@@ -209,7 +209,7 @@ func TestOwnIPReturnsToThePortsMAC(t *testing.T) {
 	f, key := newFixture(), flow.LearnedKey{Network: 1, IP: localIP, Slot: 1}
 	f.records = slices.DeleteFunc(f.records, func(record entry.Record) bool { return record.Kind() == entry.KindHost })
 	for _, added := range []entry.Entry{
-		entry.Host{HasServices: true, HasGuards: true}.Encode(), entry.PortAddressPair{Slot: 1, Prefix: entry.Prefix{IP: localIP, Length: 32}, MAC: otherMAC}.Encode(),
+		entry.Host{HasServices: true, HasVersion4Flows: true}.Encode(), entry.PortAddressPair{Slot: 1, Prefix: entry.Prefix{IP: localIP, Length: 32}, MAC: otherMAC}.Encode(),
 	} {
 		f.records = append(f.records, entry.Record{Partition: entry.NewPartitionID(entry.PartitionLocalPorts, 1), Entry: added})
 	}

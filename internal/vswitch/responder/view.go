@@ -116,7 +116,7 @@ func (p *localPort) mayHoldAddress(ip entry.IP) bool {
 
 // mayRedirectOwnIP reports whether ip is an IP of port that its guest may use from another MAC, and then receives for with that MAC.
 func (l *localView) mayRedirectOwnIP(port *localPort, ip entry.IP) bool {
-	return l.host.HasGuards && slices.Contains(port.ips, ip) && slices.ContainsFunc(port.pairs, func(pair entry.Prefix) bool { return pair.Contains(ip) })
+	return l.host.HasVersion4Flows && slices.Contains(port.ips, ip) && slices.ContainsFunc(port.pairs, func(pair entry.Prefix) bool { return pair.Contains(ip) })
 }
 
 // mayHoldAddress reports whether ip is an IP, or in an address pair, of a local port of network.

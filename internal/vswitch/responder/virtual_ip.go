@@ -29,7 +29,7 @@ func (r *Responder) probeLocalCandidates(local *localView, network *networkView,
 func (r *Responder) putDelivery(local *localView, port *localPort, guest Neighbor) (err error) {
 	for _, isARP := range [...]bool{false, true} {
 		key := flow.LearnedKey{Network: port.network, IP: guest.IP, Slot: port.slot, IsARP: isARP}
-		if guest.MAC == port.mac || isARP && !local.providers[port.network].HasGuards {
+		if guest.MAC == port.mac || isARP && !local.providers[port.network].HasVersion4Flows {
 			err = errors.Join(err, r.deleteLearned(key))
 		} else {
 			_, putErr := r.putLearned(key, guest.MAC)

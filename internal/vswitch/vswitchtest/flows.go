@@ -13,7 +13,7 @@ import (
 func NewSampleTable() []flow.Flow {
 	return slices.Concat(
 		flow.AppendStatic(nil),
-		flow.AppendHost(nil, entry.Host{TunnelIP: 0xac1f0001, HasServices: true, HasGuards: true}),
+		flow.AppendHost(nil, entry.Host{TunnelIP: 0xac1f0001, HasServices: true, HasVersion4Flows: true}),
 		newShapeSamples(1, 5, 7, 0x0a000102, 0x020000000102),
 		newShapeSamples(entry.MaxSlot, entry.MaxNetwork, 1<<32-1, 0xdfffffff, 0xfeffffffffff),
 	)
@@ -51,7 +51,7 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		flow.NewRoute(number, entry.Route{Destination: host, Network: network, NextHop: ip}),
 		flow.NewRoute(number, entry.Route{Network: network, NextHop: ip}),
 	}
-	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot, HasMeter: true, IsForeign: true, IsInProvider: true, HasGuards: true})
+	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot, HasMeter: true, IsForeign: true, IsInProvider: true, HasVersion4Flows: true})
 	flows = flow.AppendPortZone(flows, entry.PortZone{Slot: slot/2 + 2, IsInProvider: true})
 	flows = flow.AppendNeighbor(flows, network, entry.Neighbor{IP: ip - 3, MAC: mac, ForeignTenant: network})
 	flows = flow.AppendPortIP(flows, entry.PortIP{Slot: slot, IP: ip - 3, MAC: mac, IsForeign: true, AliasNetwork: network})
@@ -63,20 +63,20 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		entry.PortAddressPair{Slot: slot, Prefix: subnet, MAC: mac}, entry.VirtualPrefix{}, entry.VirtualPrefix{Prefix: subnet}, entry.VirtualPrefix{Prefix: host},
 		entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: mac, TunnelIP: ip}}, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: mac, TunnelIP: ip, Tag: 1}, IsTarget: true},
 		entry.PortMigration{Slot: slot, Network: network, MAC: mac, IsArriving: true, IsProvider: true},
-		entry.FloatingIP{Network: network, IP: ip - 2, PortNetwork: network, PortIP: ip, HasGuards: true},
+		entry.FloatingIP{Network: network, IP: ip - 2, PortNetwork: network, PortIP: ip, HasVersion4Flows: true},
 		entry.AddressCandidate{MAC: mac, IsInProvider: true},
 		entry.PortAlias{Slot: slot + 1, Alias: entry.ComputeAlias("", []entry.IP{ip}), InterfaceMAC: mac},
 	} {
 		flows = flow.AppendDeclared(flows, entry.Record{Partition: entry.NewPartitionID(entry.PartitionServices, network), Entry: declared.Encode()})
 	}
-	flows = flow.AppendProvider(flows, network, entry.Provider{VLAN: (slot - 1) % 4095, HasGuards: slot > 1}, uint32(slot)+2)
+	flows = flow.AppendProvider(flows, network, entry.Provider{VLAN: (slot - 1) % 4095, HasVersion4Flows: slot > 1}, uint32(slot)+2)
 	tag := entry.NetworkTag(number)
 	flows = append(flow.AppendLocalMAC(flows, entry.PortMAC{Slot: slot, Network: network, MAC: mac - 1, Tag: tag}),
 		flow.NewRemoteMAC(network, entry.MACLocation{MAC: mac - 1, TunnelIP: ip, Tag: tag}))
 	for _, egress := range []bool{false, true} {
 		flows = append(flows,
 			flow.NewMember(number, egress, entry.Member{IP: ip, Tenant: number, GroupIndex: slot}),
-			flow.NewMember(number, egress, entry.Member{IP: ip - 1, Tenant: number, GroupIndex: slot, HasGuards: true}),
+			flow.NewMember(number, egress, entry.Member{IP: ip - 1, Tenant: number, GroupIndex: slot, HasVersion4Flows: true}),
 			flow.NewMember(number, egress, entry.Member{IP: ip, Tenant: network, GroupIndex: slot, IsInProvider: true}),
 			flow.NewConjunction(number, egress, entry.Conjunction{Tenant: number, GroupIndex: slot}))
 		for _, rule := range []entry.Rule{
@@ -85,8 +85,8 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 			{Protocol: entry.ProtocolTCP, Port: 443, PortPrefixLength: 16, RemoteCIDR: host},
 			{Protocol: entry.ProtocolUDP, Port: 1024, PortPrefixLength: 6},
 			{Protocol: entry.ProtocolUDP, Port: 0, PortPrefixLength: 6},
-			{Protocol: entry.ProtocolTCP, Port: 0, PortPrefixLength: 6, HasGuards: true},
-			{Protocol: entry.ProtocolTCP, Port: 0, PortPrefixLength: 7, RemoteGroup: number, RemoteGroupIndex: slot, HasGuards: true},
+			{Protocol: entry.ProtocolTCP, Port: 0, PortPrefixLength: 6, HasVersion4Flows: true},
+			{Protocol: entry.ProtocolTCP, Port: 0, PortPrefixLength: 7, RemoteGroup: number, RemoteGroupIndex: slot, HasVersion4Flows: true},
 			{Protocol: entry.ProtocolSCTP, Port: 3868, PortPrefixLength: 16},
 			{Protocol: entry.ProtocolNumbered, Detail: 112},
 			{Protocol: entry.ProtocolICMPType, Detail: 0},

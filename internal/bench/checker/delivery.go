@@ -1,0 +1,121 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/bench/history"
+)
+
+// deliveryBound is P1's limit from acknowledgement to the last affected switch.
+const deliveryBound = 5 * time.Second
+
+// deliveryTally accumulates one transaction's Delivery over all switches.
+type deliveryTally struct {
+	arrived, arrivedApart atomic.Int64
+	fanOut                atomic.Int32
+	undelivered           atomic.Bool
+	// These are copies from the call, which would cost each delivery two more cache misses.
+	sent, returned history.Time
+	isSetup        bool
+}
+
+func (c *checker) createTallies() {
+	c.tallies = make([]deliveryTally, len(c.transactions)+1)
+	for position, index := range c.transactions {
+		tally, call := &c.tallies[position+1], &c.run.Calls[index]
+		tally.sent, tally.returned, tally.isSetup = call.Sent, call.Returned, call.Setup
+	}
+}
+
+func (t *deliveryTally) recordArrival(at history.Time, isTimedApart bool) {
+	arrived := &t.arrived
+	if isTimedApart {
+		arrived = &t.arrivedApart
+	}
+	for latest := arrived.Load(); int64(at) > latest && !arrived.CompareAndSwap(latest, int64(at)); {
+		latest = arrived.Load()
+	}
+}
+
+// checkDeliveries checks that one switch applied each transaction that affects it, in time.
+func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, expected *timeline) {
+	report := c.violations.newFirstOnlyReporter()
+	isTimedApart := slices.Contains(c.options.TimedApart, hypervisor)
+	var outages []history.Outage
+	for _, state := range expected.states[1:] {
+		for len(batches) > 0 && batches[0].Version < state.version {
+			batches = batches[1:]
+		}
+		if len(batches) == 0 {
+			c.tallies[state.step].undelivered.Store(true)
+			report(KindUndeliveredChange, "version %d affects %s, which never applied it", state.version, hypervisor)
+			continue
+		}
+		tally, arrived := &c.tallies[state.step], batches[0].Time
+		tally.recordArrival(arrived, isTimedApart)
+		if arrived.Add(c.options.ClockUncertainty+time.Microsecond) < tally.sent {
+			report(KindMissingEvidence, "%s applied version %d %s before it was sent: the clocks or the versions are wrong",
+				hypervisor, state.version, tally.sent.Sub(arrived))
+		}
+		if tally.isSetup || arrived.Sub(tally.returned) <= deliveryBound {
+			continue
+		}
+		if outages == nil {
+			outages = c.listOutages(hypervisor)
+		}
+		if deadline := computeDeadline(tally.returned, outages); arrived > deadline {
+			report(KindLateChange, "version %d reached %s %s after its acknowledgement, %s past the deadline",
+				state.version, hypervisor, arrived.Sub(tally.returned), arrived.Sub(deadline))
+		}
+	}
+}
+
+// listOutages returns the outages of one agent in ascending order of Start.
+func (c *checker) listOutages(hypervisor string) []history.Outage {
+	outages := []history.Outage{}
+	for _, outage := range c.run.Outages {
+		if outage.Hypervisors == nil || slices.Contains(outage.Hypervisors, hypervisor) {
+			outages = append(outages, outage)
+		}
+	}
+	for _, loss := range c.run.MajorityLosses {
+		outages = append(outages, history.Outage{Start: loss.Start, End: loss.End})
+	}
+	slices.SortFunc(outages, func(a, b history.Outage) int { return cmp.Compare(a.Start, b.Start) })
+	return outages
+}
+
+// computeDeadline returns the end of the first deliveryBound without an outage after acknowledged.
+func computeDeadline(acknowledged history.Time, outages []history.Outage) history.Time {
+	deadline := acknowledged.Add(deliveryBound)
+	for _, outage := range outages {
+		if outage.Start < deadline {
+			deadline = max(deadline, outage.End.Add(deliveryBound))
+		}
+	}
+	return deadline
+}
+
+func (c *checker) summarizeDeliveries() {
+	c.result.Deliveries = make([]Delivery, len(c.run.Calls))
+	var fanOuts []int
+	var fanOutSum float64
+	for position, index := range c.transactions {
+		tally := &c.tallies[position+1]
+		delivery := Delivery{FanOut: int(tally.fanOut.Load()), Undelivered: tally.undelivered.Load()}
+		if !delivery.Undelivered {
+			delivery.Arrived, delivery.ArrivedApart = history.Time(tally.arrived.Load()), history.Time(tally.arrivedApart.Load())
+		}
+		c.result.Deliveries[index] = delivery
+		if !c.run.Calls[index].Setup {
+			fanOuts, fanOutSum = append(fanOuts, delivery.FanOut), fanOutSum+float64(delivery.FanOut)
+		}
+	}
+	if count := len(fanOuts); count > 0 {
+		slices.Sort(fanOuts)
+		c.result.FanOutMean, c.result.FanOutP99 = fanOutSum/float64(count), fanOuts[(count*99+99)/100-1]
+	}
+}

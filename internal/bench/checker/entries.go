@@ -1,0 +1,219 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
+)
+
+var compiler = pipeline.New()
+
+// appendResourceFlows appends the flows that resource contributes to a partition.
+// It deliberately shares no code with the view package, whose output it checks.
+func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource intent.Resource, featureVersion uint32) []flow.Flow {
+	emit := func(produced entry.Entry) {
+		flows = compiler.AppendFlows(flows, entry.Record{Partition: id, Entry: produced})
+	}
+	switch resource := resource.(type) {
+	case *intent.Network:
+		emitServiceEntries(resource, featureVersion, emit)
+	case *intent.SecurityGroup:
+		emit(entry.Conjunction{Tenant: resource.Tenant, GroupIndex: resource.Index}.Encode())
+	case *intent.SecurityRule:
+		emitRuleEntries(resource, 0, 0, featureVersion >= intent.FeatureVersion4, emit)
+	case *intent.Router:
+		emitRouterEntries(resource, id, featureVersion, emit)
+	case *intent.Port:
+		emitPortEntries(resource, id, featureVersion, emit)
+	}
+	return flows
+}
+
+// emitServiceEntries omits the entries that have no flows.
+func emitServiceEntries(network *intent.Network, featureVersion uint32, emit func(entry.Entry)) {
+	if network.DHCP != nil {
+		emit(entry.DHCPServer{}.Encode())
+	}
+	if network.Provider == nil {
+		return
+	}
+	emit(entry.Provider{
+		PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN, HasVersion4Flows: featureVersion >= intent.FeatureVersion4,
+	}.Encode())
+	for _, cidr := range network.CIDRs {
+		emit(entry.GuestRoute{Destination: cidr, IsProvider: true}.Encode())
+	}
+	dhcp := cmp.Or(network.DHCP, &intent.DHCP{})
+	if dhcp.Gateway != 0 {
+		emit(entry.GuestRoute{NextHop: dhcp.Gateway, IsProvider: true}.Encode())
+	}
+	for _, route := range dhcp.Routes {
+		emit(entry.GuestRoute{Destination: route.Destination, NextHop: route.NextHop, IsProvider: true}.Encode())
+	}
+}
+
+// emitRuleEntries covers the part of the rule's port range that lies in the
+// block port/prefixLength, by halving the block until it fits.
+func emitRuleEntries(rule *intent.SecurityRule, port uint16, prefixLength uint8, hasVersion4Flows bool, emit func(entry.Entry)) {
+	lastPort := port | 0xffff>>prefixLength
+	switch {
+	case rule.PortMax == 0 || rule.PortMin <= port && lastPort <= rule.PortMax:
+		emit(entry.Rule{
+			Egress: rule.Egress, Protocol: rule.Protocol, Detail: rule.Detail, Port: port, PortPrefixLength: prefixLength,
+			RemoteCIDR: rule.RemoteCIDR, RemoteGroup: rule.RemoteGroup.Number, RemoteGroupIndex: rule.RemoteGroup.Index, HasVersion4Flows: hasVersion4Flows,
+		}.Encode())
+	case rule.PortMin <= lastPort && port <= rule.PortMax:
+		emitRuleEntries(rule, port, prefixLength+1, hasVersion4Flows, emit)
+		emitRuleEntries(rule, port|0x8000>>prefixLength, prefixLength+1, hasVersion4Flows, emit)
+	}
+}
+
+func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {
+	if id.Kind() == entry.PartitionNetwork {
+		for _, attachment := range router.Interfaces {
+			if attachment.Network == id.Number() {
+				emit(entry.Neighbor{IP: attachment.IP, MAC: attachment.MAC}.Encode())
+			}
+		}
+		return
+	}
+	for _, attachment := range router.Interfaces {
+		emit(entry.RouterInterface{Network: attachment.Network, MAC: attachment.MAC}.Encode())
+		if featureVersion >= intent.FeatureVersion2 {
+			emit(entry.DomainNetwork{Network: attachment.Network}.Encode())
+		}
+	}
+	for _, route := range router.ConnectedRoutes {
+		emit(route.Encode())
+		if featureVersion >= intent.FeatureVersion2 {
+			emit(entry.DomainPrefix{Prefix: route.Destination, Network: route.Network}.Encode())
+		}
+	}
+	for _, route := range router.StaticRoutes {
+		emit(route.Encode())
+	}
+}
+
+func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {
+	hasVersion4Flows := featureVersion >= intent.FeatureVersion4
+	var foreignTenant uint32
+	if hasVersion4Flows && port.NetworkTenant != 0 && port.NetworkTenant != port.Tenant {
+		foreignTenant = port.Tenant
+	}
+	switch id.Kind() {
+	case entry.PartitionNetwork:
+		if id.Number() != port.Network {
+			emitFloatingOwners(port, id.Number(), hasVersion4Flows, emit)
+			return
+		}
+		role := entry.RoleDefault
+		if port.Hypervisor != 0 && port.IsInProvider {
+			role = entry.RoleBound
+		}
+		if port.Hypervisor != 0 {
+			emit(entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}.Encode())
+		}
+		var owner entry.Owner
+		if featureVersion >= intent.FeatureVersion2 {
+			owner = entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant)
+		}
+		for _, ip := range port.IPs {
+			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: foreignTenant, Role: role}.Encode())
+		}
+		if port.Target.Hypervisor != 0 && !port.MigratesInProvider {
+			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}}.Encode())
+			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.Target.TunnelIP, Tag: port.NetworkTag}, IsTarget: true}.Encode())
+		}
+		if port.IsSecurityDisabled {
+			emit(entry.VirtualPrefix{}.Encode())
+		}
+		if port.IsInProvider && len(port.ListVirtualPrefixes()) > 0 {
+			emit(entry.AddressCandidate{MAC: port.MAC, IsInProvider: true}.Encode())
+		}
+		for _, pair := range port.Pairs {
+			if pair.Prefix.Length != 32 || !slices.Contains(port.IPs, pair.Prefix.IP) {
+				emit(entry.VirtualPrefix{Prefix: pair.Prefix}.Encode())
+			}
+		}
+	case entry.PartitionLocalPorts:
+		if id.Number() == port.Target.Hypervisor {
+			port = new(*port)
+			port.Slot = port.Target.Slot
+		}
+		if port.Target.Hypervisor != 0 {
+			emit(entry.PortMigration{
+				Slot: port.Slot, Network: port.Network, MAC: port.MAC, IsArriving: id.Number() == port.Target.Hypervisor, IsProvider: port.MigratesInProvider,
+			}.Encode())
+		}
+		emitLocalServiceEntries(port, hasVersion4Flows, emit)
+		if featureVersion >= intent.FeatureVersion2 {
+			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3, IsForeign: foreignTenant != 0, IsInProvider: port.IsInProvider, HasVersion4Flows: hasVersion4Flows}.Encode())
+		}
+		emit(entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
+		emit(entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
+		emit(entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
+		for _, ip := range port.IPs {
+			source := entry.PortIP{Slot: port.Slot, IP: ip, MAC: cmp.Or(port.InterfaceMAC, port.MAC), IsForeign: foreignTenant != 0}
+			if source.MAC != port.MAC {
+				source.AliasNetwork = port.Network
+			}
+			emit(source.Encode())
+		}
+		for _, group := range port.Groups {
+			var lowerCount uint8
+			for _, other := range port.Groups {
+				if other.Number < group.Number {
+					lowerCount++
+				}
+			}
+			emit(entry.PortGroup{Slot: port.Slot, Index: lowerCount, Group: group.Number}.Encode())
+		}
+	default:
+		for _, group := range port.Groups {
+			if group.Number != id.Number() {
+				continue
+			}
+			for _, ip := range port.IPs {
+				emit(entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasVersion4Flows: hasVersion4Flows, IsInProvider: port.IsInProvider}.Encode())
+			}
+			for _, pair := range port.Pairs {
+				if pair.Prefix.Length == 32 {
+					emit(entry.Member{IP: pair.Prefix.IP, Tenant: port.Tenant, GroupIndex: group.Index, HasVersion4Flows: hasVersion4Flows, IsInProvider: port.IsInProvider}.Encode())
+				}
+			}
+		}
+	}
+}
+
+func emitFloatingOwners(port *intent.Port, network uint32, hasVersion4Flows bool, emit func(entry.Entry)) {
+	for _, translation := range port.Translations {
+		if hasVersion4Flows && translation.Network == network {
+			emit(entry.Neighbor{IP: translation.IP, Owner: entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant), Role: entry.RoleFloating}.Encode())
+		}
+	}
+}
+
+func emitLocalServiceEntries(port *intent.Port, hasVersion4Flows bool, emit func(entry.Entry)) {
+	var physicalMAC entry.MAC
+	if hasVersion4Flows {
+		physicalMAC = port.MAC
+	}
+	if port.InterfaceMAC != 0 && port.InterfaceMAC != port.MAC {
+		emit(entry.PortAlias{Slot: port.Slot, Alias: port.MAC, InterfaceMAC: port.InterfaceMAC}.Encode())
+	}
+	if port.IsSecurityDisabled {
+		emit(entry.PortSecurity{Slot: port.Slot, IsDisabled: true, MAC: physicalMAC}.Encode())
+		emit(entry.PortAddressPair{Slot: port.Slot}.Encode())
+	}
+	for _, pair := range port.Pairs {
+		emit(entry.PortSecurity{Slot: port.Slot, MAC: physicalMAC}.Encode())
+		emit(entry.PortAddressPair{Slot: port.Slot, Prefix: pair.Prefix, MAC: cmp.Or(pair.MAC, port.MAC)}.Encode())
+	}
+	for _, translation := range port.Translations {
+		emit(entry.FloatingIP{Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP, HasVersion4Flows: hasVersion4Flows}.Encode())
+	}
+}

@@ -1,0 +1,129 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/trace"
+)
+
+// This file has the part of reachability that concerns address pairs, floating IPs and shared networks.
+
+func hasPair(port *holdfastv1.Port, ip entry.IP, minPrefixLength int) bool {
+	return slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool {
+		return parsePrefix(pair.Cidr).Bits() >= minPrefixLength && parsePrefix(pair.Cidr).Contains(ip.Addr())
+	})
+}
+
+// maySend applies port security.
+func maySend(port *holdfastv1.Port, packet trace.Packet) bool {
+	return port.PortSecurityDisabled || packet.SourceMAC == parseMAC(port.Mac) && hasIP(port, packet.SourceIP) ||
+		slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool {
+			return packet.SourceMAC == parseMAC(cmp.Or(pair.Mac, port.Mac)) && parsePrefix(pair.Cidr).Contains(packet.SourceIP.Addr())
+		})
+}
+
+// isVirtualIP reports whether ip is a single address in a pair of a port of network. The agent then resolves it, even if it is assigned.
+func (r *reachability) isVirtualIP(network string, ip entry.IP) bool {
+	return findPort(r.portsByNetwork[network], func(port *holdfastv1.Port) bool { return hasPair(port, ip, 32) && !hasIP(port, ip) }) != nil
+}
+
+// hasVirtualNextHop reports whether a router would send packet to a virtual IP.
+func (r *reachability) hasVirtualNextHop(sender *holdfastv1.Port, packet trace.Packet) bool {
+	if gateway := r.findGatewayMAC(sender.Network); gateway == 0 || packet.DestinationMAC != gateway {
+		return false
+	}
+	network, nextHop, _ := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
+	return r.isVirtualIP(network, nextHop)
+}
+
+// findFloatingIP returns the address to which the source of packet is translated, or 0.
+func (r *reachability) findFloatingIP(sender *holdfastv1.Port, packet trace.Packet) entry.IP {
+	owner := findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
+		return (port.Hypervisor == sender.Hypervisor || port.MigrationTarget == sender.Hypervisor) && hasIP(port, packet.SourceIP)
+	})
+	for _, floating := range r.floatingByPort[owner.GetId()] {
+		gateway := r.findGatewayMAC(sender.Network)
+		if owner == nil || parseIP(cmp.Or(floating.PortIp, owner.Ips[0])) != packet.SourceIP || gateway == 0 || packet.DestinationMAC != gateway {
+			continue
+		}
+		_, _, prefixLength := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
+		if prefixLength <= 0 && maySend(sender, packet) && r.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple, r.hasVersion4Flows()) {
+			return parseIP(floating.Ip)
+		}
+	}
+	return 0
+}
+
+// hasFloatingIP reports whether ip is a floating IP of network.
+func (r *reachability) hasFloatingIP(network string, ip entry.IP) bool {
+	if r.networks[network].GetProvider() == nil {
+		return false
+	}
+	for _, floatingIPs := range r.floatingByPort {
+		if slices.ContainsFunc(floatingIPs, func(floating *holdfastv1.FloatingIP) bool {
+			return floating.Network == network && parseIP(floating.Ip) == ip
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *reachability) hasVersion4Flows() bool { return r.featureVersion >= intent.FeatureVersion4 }
+
+// isForeign reports whether port is in another tenant's network, and the feature version restricts it.
+func (r *reachability) isForeign(port *holdfastv1.Port) bool {
+	return r.hasVersion4Flows() && r.getTenant(port) != r.networks[port.Network].GetTenant()
+}
+
+// getNetworkMAC returns the MAC to which others send the packets for port.
+func (r *reachability) getNetworkMAC(port *holdfastv1.Port) entry.MAC {
+	switch {
+	case !r.isForeign(port) || r.networks[port.Network].GetProvider() == nil:
+		return parseMAC(port.Mac)
+	case len(port.Ips) == 0:
+		return entry.ComputeAlias(port.Id, nil)
+	}
+	return 0x0e49<<32 | entry.MAC(parseIP(port.Ips[0]))
+}
+
+// isOfOtherTenant reports whether ip, in the routing domain of port, belongs to another tenant, whose addresses are in no remote group of port.
+func (r *reachability) isOfOtherTenant(port *holdfastv1.Port, ip entry.IP) bool {
+	owner := r.findOwner(port, ip)
+	return r.hasVersion4Flows() && owner != nil && r.getTenant(owner) != r.getTenant(port)
+}
+
+// isOutside reports whether, for the rules of port, ip can be only a member in a provider network.
+func (r *reachability) isOutside(port *holdfastv1.Port, ip entry.IP) bool {
+	isAssociated := false
+	for portID, floatingIPs := range r.floatingByPort {
+		isAssociated = isAssociated || portID != "" && slices.ContainsFunc(floatingIPs, func(floating *holdfastv1.FloatingIP) bool {
+			return floating.Network == port.Network && parseIP(floating.Ip) == ip
+		})
+	}
+	return r.hasVersion4Flows() && isAssociated || r.isForeign(port) && r.findOwner(port, ip) == nil
+}
+
+// isPhysicalPeer reports whether sender is in a provider network, where no port has ip, and receiver cannot be a gateway to it.
+func (r *reachability) isPhysicalPeer(sender, receiver *holdfastv1.Port, ip entry.IP) bool {
+	isGateway := receiver.PortSecurityDisabled || slices.ContainsFunc(receiver.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool {
+		prefix := parsePrefix(pair.Cidr)
+		return !prefix.IsSingleIP() || !hasIP(receiver, entry.NewIP(prefix.Addr()))
+	})
+	return r.hasVersion4Flows() && r.networks[sender.Network].GetProvider() != nil && r.findOwner(sender, ip) == nil && !isGateway
+}
+
+// findOwner returns the port that has ip in the routing domain of port, or nil.
+func (r *reachability) findOwner(port *holdfastv1.Port, ip entry.IP) *holdfastv1.Port {
+	network := port.Network
+	for _, attachment := range r.routers[port.Network].GetInterfaces() {
+		if slices.ContainsFunc(r.networks[attachment.Network].GetCidrs(), func(cidr string) bool { return parsePrefix(cidr).Contains(ip.Addr()) }) {
+			network = attachment.Network
+		}
+	}
+	return findPort(r.portsByNetwork[network], func(other *holdfastv1.Port) bool { return hasIP(other, ip) })
+}
