@@ -68,7 +68,7 @@ It was not run with 40 non-voters or on separate machines. Voters that return st
 ## The second design: a tree
 
 At 10x, on links of a few hundred Mbit/s, two surviving followers had to send 307 Mbit/s each ([scaling.md](scaling.md#a-site-loss-with-the-egress-budget)).
-[docs/replication.md](../docs/replication.md) describes the result.
+[docs/internals/replication.md](../docs/internals/replication.md) describes the result.
 
 | Who chooses the upstreams | Verdict |
 |---|---|

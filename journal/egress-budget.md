@@ -1,7 +1,7 @@
 # The egress budget
 
 After an outage of the agents, unpaced snapshots shared a link with Raft, and the resulting elections caused more
-snapshots. `internal/transport/egress` limits deltas and bulk. Replication is not limited. [docs/datagrams.md](../docs/datagrams.md#the-egress-budget)
+snapshots. `internal/transport/egress` limits deltas and bulk. Replication is not limited. [docs/internals/datagrams.md](../docs/internals/datagrams.md#the-egress-budget)
 describes the result.
 
 Unless stated, figures are single runs of `bench --scale 0.25` on 8 cores of a machine whose load average was 25 to 110.

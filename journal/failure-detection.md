@@ -10,7 +10,7 @@ The p99 of a 5 s window leaves out 50 ms of changes. A target of 100 ms therefor
 an outage of 150 ms, and one of 150 ms allows 200. An election takes 2 to 5 ms and a
 handover about 40, which leaves 60 to 100 ms to detect silence and 150 for a degradation.
 
-[docs/failure-detection.md](../docs/failure-detection.md) describes the result. The sections up to
+[docs/internals/failure-detection.md](../docs/internals/failure-detection.md) describes the result. The sections up to
 "Second design" are those of `abd0186`.
 
 ## Choices

@@ -6,7 +6,7 @@ Each of 4,000 agents judged its master from one TCP connection. That cost 205,00
 
 ## Design
 
-[Architecture](../docs/architecture.md#liveness) describes the result. [controller-selection.md](controller-selection.md) has since replaced the agent's penalties and read timers. The choices:
+[Architecture](../docs/internals/architecture.md#liveness) describes the result. [controller-selection.md](controller-selection.md) has since replaced the agent's penalties and read timers. The choices:
 
 | Question | Choice | Why |
 |---|---|---|

@@ -1,2 +1,2 @@
-// Package architecture tests that the imports follow the data flow of docs/architecture.md.
+// Package architecture tests that the imports follow the data flow of docs/internals/architecture.md.
 package architecture

@@ -32,12 +32,10 @@ func TestKnownIssuesAreExactlyTheExpectedFailures(t *testing.T) {
 			return err
 		}))
 	}
-	_, section, _ := strings.Cut(readProse(t, "../../README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	var listed []string
-	for _, reference := range testReferencePattern.FindAllStringSubmatch(section, -1) {
+	for _, reference := range testReferencePattern.FindAllStringSubmatch(readProse(t, "../../docs/known-issues.md"), -1) {
 		listed = append(listed, reference[1])
 	}
-	require.Subset(t, listed, expectedFailures, "an expected failure has no entry in the README")
-	require.Subset(t, expectedFailures, listed, "the README names a test that is no expected failure")
+	require.Subset(t, listed, expectedFailures, "an expected failure has no row in docs/known-issues.md")
+	require.Subset(t, expectedFailures, listed, "docs/known-issues.md names a test that is no expected failure")
 }

@@ -34,7 +34,7 @@ func listAnchors(prose string) (anchors []string) {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, pattern := range []string{"../../*.md", "../../docs/*.md"} {
+	for _, pattern := range []string{"../../*.md", "../../docs/*.md", "../../docs/internals/*.md"} {
 		files, err := filepath.Glob(pattern)
 		require.NoError(t, err)
 		require.NotEmpty(t, files)

@@ -2,7 +2,7 @@
 //
 // Every flow is an instance of one of a few shapes. The compact form, Flow,
 // stores only the shape and its operands; Expand produces the OpenFlow form,
-// Rule. docs/pipeline.md describes the tables that the shapes make up.
+// Rule. docs/internals/pipeline.md describes the tables that the shapes make up.
 package flow
 
 import (

@@ -83,7 +83,7 @@ type oracle struct {
 	movedConnections map[connectionKey][]movedConnection
 	// announcements may arrive at any time after the change that has caused them.
 	announcements map[delivery]bool
-	// isUserspace selects which of the datapaths' limits in docs/pipeline.md apply.
+	// isUserspace selects which of the datapaths' limits in docs/internals/pipeline.md apply.
 	isUserspace bool
 	// heldHosts is not empty during a staged adoption. Packets between a held and an adopted switch may be lost.
 	heldHosts []int

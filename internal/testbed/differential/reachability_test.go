@@ -9,7 +9,7 @@ import (
 )
 
 // This file and oracle_test.go restate docs/intent.md and the behavior in
-// docs/pipeline.md. They use no code, number, table or flow of the product.
+// docs/internals/pipeline.md. They use no code, number, table or flow of the product.
 
 // endpoint is a port at one interface. The zero value is no port.
 type endpoint struct {

@@ -1,4 +1,4 @@
-// Package knownbug runs the tests of open bugs, which the README lists under "Known issues".
+// Package knownbug runs the tests of open bugs, which docs/known-issues.md lists.
 //
 // Such a test asserts the correct behavior, in the usual way:
 //
@@ -35,7 +35,7 @@ var initialEnvironment = os.Environ()
 func ExpectFailure(t *testing.T, reasonPattern string, body func(*testing.T)) {
 	t.Helper()
 	if hasPassed := runBody(t, reasonPattern, body); hasPassed {
-		t.Fatal("the test no longer fails: remove knownbug.ExpectFailure, and the entry in the README's known issues")
+		t.Fatal("the test no longer fails: remove knownbug.ExpectFailure, and the row in docs/known-issues.md")
 	}
 }
 
