@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/transport/dial"
@@ -86,6 +87,7 @@ func (l *link) run() {
 	l.cancel(err)
 	l.update(func(s *selector) { s.close(l.contact, context.Cause(l.ctx), 0) })
 	if session := l.session.Load(); session != nil {
+		phasetrace.RecordSwitch(phasetrace.SessionEnded, l.agent.config.Hypervisor, 0)
 		session.finish(context.Cause(l.ctx))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/buildinfo"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
 	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
@@ -78,6 +79,7 @@ func (s *session) start(previous *session, probe *protocol.Probe) {
 		selector.recordBusy()
 		s.isStarting = false
 	})
+	phasetrace.RecordSwitch(phasetrace.HelloSent, config.Hypervisor, 0)
 	s.sendProbe(hello, probe, true)
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
@@ -233,6 +234,7 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 
 // commit passes a verified change of the input to the writer.
 func (t *table) commit(change *reconcile.Change) {
+	phasetrace.RecordSwitch(phasetrace.Received, t.input.GetFence().Hypervisor, t.input.GetFence().Version)
 	t.retained.save(t.input, change)
 	if !t.needsSynchronize.Load() {
 		next := t.getPending()

@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/checkpoint"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -125,6 +126,7 @@ func (a *applier) applyEntries(task replica.Task) error {
 	}
 	a.lastEntry = nil // If Apply panics, the state is not that of any entry.
 	startedAt := time.Now()
+	phasetrace.RecordLog(phasetrace.ApplyStarted, a.entries[len(a.entries)-1].Index)
 	results := a.config.StateMachine.Apply(a.entries)
 	a.applyDuration += time.Since(startedAt)
 	if len(results) != len(a.entries) {

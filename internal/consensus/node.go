@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/consensus/transport"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
 const (
@@ -246,10 +247,12 @@ func query[T any](n *Node, read func() T) (result T, ok bool) {
 func (n *Node) runWriter() (err error) {
 	defer convertPanic(&err)
 	for writes := n.writes.takeAll(n.ctx); writes != nil; writes = n.writes.takeAll(n.ctx) {
+		phasetrace.RecordLog(phasetrace.WriteStarted, writes[len(writes)-1].State.LastIndex)
 		startedAt := time.Now()
 		if err := n.directory.log.Write(writes...); err != nil {
 			return fmt.Errorf("write the log: %w", err)
 		}
+		phasetrace.RecordLog(phasetrace.WriteSynced, writes[len(writes)-1].State.LastIndex)
 		n.config.ObserveSync(time.Since(startedAt))
 		if err := n.recordFile.Update(writes[len(writes)-1].State); err != nil {
 			return fmt.Errorf("write the runtime record: %w", err)

@@ -14,6 +14,7 @@ import (
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/commit"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
 // maxCallsPerMessage bounds the calls or results in one message, and the unsent
@@ -66,6 +67,7 @@ func (s intentService) receiveCalls(ctx context.Context, stream *applyStream, sc
 		queue.reserveResults(len(message.Calls))
 		requests, commits := make([]*holdfastv1.ApplyRequest, len(message.Calls)), make([]*commit.Transaction, 0, len(message.Calls))
 		for index, call := range message.Calls {
+			phasetrace.RecordRequest(phasetrace.RequestReceived, call.Request.GetRequestId())
 			requests[index] = call.Request
 		}
 		charges := s.writes.EstimateCharges(caller.Text, requests...)

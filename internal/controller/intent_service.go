@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/commit"
 	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
 // leaderHeader names the leader's API address. Calling the leader saves the relay.
@@ -30,6 +31,7 @@ func (s intentService) Apply(ctx context.Context, call *connect.Request[holdfast
 	if call.Msg.DryRun {
 		return s.executeDryRun(ctx, call.Msg, schemaVersion)
 	}
+	phasetrace.RecordRequest(phasetrace.RequestReceived, call.Msg.GetRequestId())
 	requestBytes := call.Msg.SizeVT()
 	version, err := s.commitTransaction(ctx, call.Msg, schemaVersion)
 	if throttled, isThrottled := errors.AsType[*commit.ThrottleError](err); isThrottled {

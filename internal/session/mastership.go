@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -61,6 +62,7 @@ func (srv *Server) handleHello(c *connection, hello *protocol.Hello, inventory *
 	}
 	c.lastStatus, c.switchVersion = time.Now(), hello.SwitchVersion
 	c.previousEpoch = hello.ExpectedEpoch
+	phasetrace.RecordSwitch(phasetrace.HelloReceived, c.hypervisor, 0)
 	srv.acquiring[c.acquireNonce] = c
 	srv.acquireQueue = append(srv.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
 	wait.Signal(srv.acquireSignal)
@@ -166,6 +168,7 @@ func (srv *Server) applyAcquisition(acquisition Acquisition) {
 	delete(srv.acquiring, c.acquireNonce)
 	c.state, c.epoch, c.transferring = stateSnapshot, acquisition.Epoch, true
 	srv.sessions[c.hypervisor] = c
+	phasetrace.RecordSwitch(phasetrace.Granted, c.hypervisor, 0)
 	srv.statistics.SessionsStarted++
 	go srv.sendSnapshot(c, c.subscribed)
 }

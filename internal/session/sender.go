@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 	"github.com/nalora-cloud/holdfast/internal/transport/egress"
@@ -222,6 +223,9 @@ func (s *sender) writeRound() {
 			}
 		}
 		s.server.flushBatch(batch)
+		for _, output := range s.outputs[len(s.outputs)*writer/writerCount : len(s.outputs)*(writer+1)/writerCount] {
+			phasetrace.RecordSwitch(phasetrace.Sent, output.connection.hypervisor, 0)
+		}
 	}
 	var writers sync.WaitGroup
 	for writer := 1; writer < writerCount; writer++ {
@@ -298,6 +302,7 @@ func (s *sender) appendDelta(c *connection) {
 	s.frames, _ = protocol.AppendBlocks(s.frames, changes.Chunks)
 	s.frames = c.appendDeltaFrame(s.frames, c.sentVersion, changes)
 	c.sentVersion, s.chunks = changes.Version, changes.Chunks
+	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, changes.Version)
 }
 
 func (c *connection) appendDeltaFrame(buffer []byte, baseVersion uint64, changes view.Changes) []byte {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
@@ -228,6 +229,7 @@ func (srv *Server) Publish(publications ...Publication) {
 			srv.applyAcquisition(acquisition)
 		}
 		srv.store.Apply(publication.Version, publication.Update)
+		phasetrace.RecordLog(phasetrace.Published, publication.Version)
 		srv.versions = srv.versions.recordVersion(publication.Version, now)
 	}
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
@@ -39,6 +40,7 @@ func (srv *Server) takeSnapshot(c *connection) *transferContent {
 	if begin == nil {
 		return nil
 	}
+	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, snapshot.Version)
 	snapshot = c.compactChanges(snapshot)
 	srv.traffic.snapshotBytes.Add(uint64(snapshot.Size))
 	return &transferContent{

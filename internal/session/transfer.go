@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 	"github.com/nalora-cloud/holdfast/internal/transport/tcpinfo"
 	"github.com/nalora-cloud/holdfast/internal/view"
@@ -49,6 +50,7 @@ func (srv *Server) takeLargeDelta(c *connection) *transferContent {
 	if !isStreaming {
 		return nil
 	}
+	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, changes.Version)
 	return &transferContent{chunks: c.compactChanges(changes).Chunks, last: c.appendDeltaFrame(nil, baseVersion, changes)}
 }
 

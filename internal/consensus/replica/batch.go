@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
 const (
@@ -126,6 +127,7 @@ func (r *Replica) proposeBatch() {
 		}
 		return
 	}
+	phasetrace.RecordLog(phasetrace.Proposed, r.state.LastIndex+uint64(len(entries)))
 	r.processReady()
 	r.dateBatchKeys(batch, r.state.LastIndex+1-uint64(len(entries)))
 	copy(r.batchEndIndexes[:], r.batchEndIndexes[1:])

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
 // Followers never tick Raft. The timers here replace its election timeout, whose
@@ -99,12 +100,14 @@ func (r *Replica) setLeader(leader *peer) {
 	r.dispatchAt, r.needsReadRound, r.hasPendingMembership = 0, true, false
 	if r.announcedTerm != r.term {
 		r.announcedTerm = r.term
+		phasetrace.RecordLog(phasetrace.LeaderElected, r.state.LastIndex)
 		r.leaderChangeCount++
 		r.Logger.Info("leader elected", "leader", leader.name, "term", r.term)
 	}
 }
 
 func (r *Replica) forgetLeader(reason string) {
+	phasetrace.RecordLog(phasetrace.LeaderLost, r.state.LastIndex)
 	r.Logger.Info("leader lost", "leader", r.leader.name, "term", r.term, "reason", reason)
 	r.stepRaft(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
 	r.refreshRole()

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
 // UnknownSequence is the Disk.SyncedSequence of a disk on which that number is damaged.
@@ -74,6 +75,7 @@ func (r *Replica) issueWrite(write *Write) {
 	if r.isMembershipDirty {
 		write.Membership, r.isMembershipDirty = r.membership, false
 	}
+	phasetrace.RecordLog(phasetrace.WriteIssued, r.state.LastIndex)
 	write.issuedAt = r.now
 	r.writes = append(r.writes, write)
 	r.Host.Write(write)
@@ -92,6 +94,7 @@ func (r *Replica) runWhenDurable(callback func()) {
 func (r *Replica) handleStorageAppend(message *raftpb.Message) {
 	needsWrite := len(message.Entries) > 0 || message.Snapshot != nil
 	if message.Term != nil {
+		phasetrace.RecordLog(phasetrace.Committed, message.GetCommit())
 		needsWrite = needsWrite || message.GetTerm() != r.state.Term || message.GetVote() != r.state.Vote
 		r.state.Term, r.state.Vote, r.state.CommitIndex = message.GetTerm(), message.GetVote(), message.GetCommit()
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -87,6 +88,7 @@ func (c *committer) startCommits(commits ...*Transaction) {
 	deadline := newCommitDeadline()
 	proposals := make([]consensus.Proposal, len(commits))
 	for index, started := range commits {
+		phasetrace.RecordRequest(phasetrace.RequestAdmitted, started.requestID)
 		if !started.isRepeated {
 			started.deadline = deadline
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/session"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
@@ -166,6 +167,9 @@ func (m *Machine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
 			encoded, _ = outcome.Result.MarshalVT() // It has no field that can fail to marshal.
 		}
 		results = append(results, encoded)
+	}
+	if len(group.entries) > 0 {
+		phasetrace.RecordLog(phasetrace.Executed, group.entries[len(group.entries)-1].Index)
 	}
 	m.publishRetention(group.entries)
 	if group.decodeErr != nil {
