@@ -212,7 +212,7 @@ func TestRestoreKeepsAwaitingHypervisorsWhoseAgentsAreDown(t *testing.T) {
 // restoreWithThePreviousRelease leaves the only controller stopped, with two hypervisors whose agents are down.
 func restoreWithThePreviousRelease(t *testing.T) *fixture {
 	clustertest.RunInParallel(t)
-	previousBinary := release.GetBinary(t)
+	previousBinary := release.GetBinaryAt(t, release.ThirdCommit)
 	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion3, ControllerArguments: []string{"--checkpoint-log-bytes=1"}})
 	f.startFleet(2)
 	f.fleet.Kill()
@@ -238,7 +238,7 @@ func TestRestoreByThePreviousReleaseKeepsAwaitingHypervisors(t *testing.T) {
 func TestRestoredClusterThatThePreviousReleaseRanKeepsAwaitingHypervisors(t *testing.T) {
 	f := restoreWithThePreviousRelease(t)
 	controller := f.Controllers[0]
-	controller.Command[0] = release.GetBinary(t)
+	controller.Command[0] = release.GetBinaryAt(t, release.ThirdCommit)
 	f.startControllers(controller)
 	f.apply(putHypervisor(2))
 	f.restartFromCheckpoint()
@@ -253,7 +253,7 @@ func TestWaitIgnoresAnUnrelatedHostThatMissedTheUpgrade(t *testing.T) {
 	knownbug.ExpectFailure(t, "the wait awaits an unrelated host", func(t *testing.T) {
 		clustertest.RunInParallel(t)
 		f := startFixture(t, cluster.Options{
-			Binary: release.GetBinary(t), VoterCount: 1, ControllerArguments: []string{"--checkpoint-log-bytes=1"},
+			Binary: release.GetBinaryAt(t, release.ThirdCommit), VoterCount: 1, ControllerArguments: []string{"--checkpoint-log-bytes=1"},
 		})
 		f.startFleet(2)
 		f.fleet.Kill()

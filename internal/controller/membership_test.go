@@ -174,7 +174,7 @@ func TestStatusOfAnEmptyDiskNamesTheSurvivingLog(t *testing.T) {
 }
 
 func TestControllerThatLacksTheFeatureVersionGetsNoVote(t *testing.T) {
-	releasedBinary := release.GetBinary(t)
+	releasedBinary := release.GetBinaryAt(t, release.ThirdCommit)
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	admin := f.dial(f.Controllers[0])
 	joiner, member := f.prepareController()
@@ -230,7 +230,7 @@ func TestStatusAndClientNoticeTwoForcedQuorums(t *testing.T) {
 }
 
 func TestDiskFromBeforeAnUpgradeRejoinsAfterTheRaise(t *testing.T) {
-	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinary(t)
+	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinaryAt(t, release.ThirdCommit)
 	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 3, Binary: releasedBinary})
 	restored, rebooted := f.Controllers[0], f.Controllers[1]

@@ -128,7 +128,7 @@ func TestFollowerKnowsThePortsOfAFollowerThatItCannotReach(t *testing.T) {
 
 // waitAcrossACutLink returns a wait through one non-voter for a switch of another, which it cannot reach. The only voter runs the previous release.
 func waitAcrossACutLink(t *testing.T, nonVoterCount int, timeoutMs uint32) *holdfastv1.WaitForVersionResponse {
-	previousBinary := release.GetBinary(t)
+	previousBinary := release.GetBinaryAt(t, release.ThirdCommit)
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: nonVoterCount, FeatureVersion: intent.FeatureVersion3})
 	leader, asked, master := f.Controllers[0], f.Controllers[1], f.Controllers[2]
 	for _, controller := range f.Controllers {

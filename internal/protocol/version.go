@@ -9,15 +9,17 @@ const (
 	Version2 uint32 = 2
 	// Version3 adds the fields and frames that protocol.proto marks with it.
 	Version3 uint32 = 3
+	// Version4 adds the fields and frames that protocol.proto marks with it.
+	Version4 uint32 = 4
 
 	// MinVersion and Version are the lowest and the highest that this release speaks.
 	MinVersion = Version1
-	Version    = Version3
+	Version    = Version4
 )
 
 // SupportedFeatureVersion is the highest feature version whose views this
 // release's agent compiles. It equals intent.SupportedFeatureVersion.
-const SupportedFeatureVersion uint32 = 4
+const SupportedFeatureVersion uint32 = 5
 
 // MaxHypervisorLength bounds Hello.hypervisor, in bytes. It equals intent.MaxNameLength.
 const MaxHypervisorLength = 255

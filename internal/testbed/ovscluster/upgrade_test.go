@@ -84,7 +84,8 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	t.Run("feature_version_1", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion1, 1) })
 	t.Run("feature_version_2", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion2, 1) })
-	t.Run("feature_version_3", func(t *testing.T) { testUpgrade(t, release.FeatureVersion, 1) })
+	t.Run("feature_version_3", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion3, 1) })
+	t.Run("feature_version_4", func(t *testing.T) { testUpgrade(t, release.FeatureVersion, 0) })
 }
 
 // The agent of hv-0 is upgraded before the raise. That of hv-1 is down during it, and returns with the previous release.

@@ -16,12 +16,14 @@ import (
 
 const (
 	// Commit is the previous release.
-	Commit = "7c167610a2d3ed904cb8b665ba8425ade08cdf28"
+	Commit = "b605e355782bd0cb9376f92e0ccb00558c4a5b03"
 	// BuildVersion is what its binary reports as its version.
-	BuildVersion = "7c16761"
+	BuildVersion = "b605e35"
 	// FeatureVersion is the highest feature version that it supports.
-	FeatureVersion uint32 = 3
-	// SecondCommit is the second release, whose clients and agents may still be in use.
+	FeatureVersion uint32 = 4
+	// ThirdCommit is release 3.
+	ThirdCommit = "7c167610a2d3ed904cb8b665ba8425ade08cdf28"
+	// SecondCommit is release 2.
 	SecondCommit = "abd01865eab25545570642788b3897f40c52e07c"
 )
 

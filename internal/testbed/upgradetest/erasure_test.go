@@ -27,7 +27,7 @@ func TestCommandLineOfAnEarlierReleaseErasesNoField(t *testing.T) {
 		t.Run(fmt.Sprint(featureVersion), func(t *testing.T) {
 			t.Parallel()
 			// The second release does not know the fields of feature version 3, and the previous one does.
-			second, previous := release.GetBinaryAt(t, release.SecondCommit), release.GetBinary(t)
+			second, previous := release.GetBinaryAt(t, release.SecondCommit), release.GetBinaryAt(t, release.ThirdCommit)
 			d := startDeploymentOf(t, clustertest.GetBinary(t), cluster.Options{VoterCount: 1, FeatureVersion: featureVersion})
 			plain := d.writeIntentFile("network: {id: web, tenant: acme, cidrs: [10.0.0.0/24]}")
 			d.runCommand(previous, "apply", "-f", d.writeIntentFile("network: {id: web, tenant: acme, cidrs: [10.0.0.0/24], dhcp: {gateway: 10.0.0.1}}"))
@@ -62,7 +62,7 @@ func TestExportOfAnEarlierCommandLineIsCompleteOrFails(t *testing.T) {
 	for _, featureVersion := range []uint32{intent.FeatureVersion3, intent.FeatureVersion4} {
 		t.Run(fmt.Sprint(featureVersion), func(t *testing.T) {
 			t.Parallel()
-			second, previous := release.GetBinaryAt(t, release.SecondCommit), release.GetBinary(t)
+			second, previous := release.GetBinaryAt(t, release.SecondCommit), release.GetBinaryAt(t, release.ThirdCommit)
 			d := startDeploymentOf(t, clustertest.GetBinary(t), cluster.Options{VoterCount: 1, FeatureVersion: featureVersion})
 			requireSameOutput := func(binary string, arguments ...string) {
 				t.Helper()

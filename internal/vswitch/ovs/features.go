@@ -17,6 +17,7 @@ var featureChecks = [][]hostCheck{
 	2: {(*Switch).checkTunnelSource},
 	3: {(*Switch).checkMeters},
 	4: {},
+	5: {},
 }
 
 // checkRoutes leaves the source address to the host's routes.
