@@ -13,7 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
-// WaitForPort returns once the port called id is active, also while controllers fail.
+// WaitForPort returns once the port called id is active on its hypervisor and on any migration target, also while controllers fail.
 // If ctx ends first, it returns the last status, which may be nil, and an error that wraps that of ctx.
 func (c *Client) WaitForPort(ctx context.Context, id string) (status *holdfastv1.PortStatus, err error) {
 	// The first call returns at once, so that there is a status to report.
@@ -22,7 +22,7 @@ func (c *Client) WaitForPort(ctx context.Context, id string) (status *holdfastv1
 		var response *connect.Response[holdfastv1.PortStatus]
 		response, err = c.Intent().WaitForPort(ctx, connect.NewRequest(request))
 		switch {
-		case err == nil && response.Msg.State == "active":
+		case err == nil && response.Msg.IsActive():
 			return response.Msg, nil
 		case err == nil:
 			status, request.TimeoutMs = response.Msg, uint32(time.Second.Milliseconds())
@@ -34,6 +34,9 @@ func (c *Client) WaitForPort(ctx context.Context, id string) (status *holdfastv1
 	}
 	if status == nil {
 		return nil, errors.Join(ctx.Err(), err)
+	}
+	if status.State == "active" {
+		return status, fmt.Errorf("port %q is %s on its migration target: %w", id, status.TargetState, ctx.Err())
 	}
 	return status, fmt.Errorf("port %q is %s: %w", id, status.State, ctx.Err())
 }

@@ -19,6 +19,7 @@ func newWaitCommand() *cobra.Command {
 		Use:   "wait PORT",
 		Short: "Wait until a port forwards",
 		Long: `Wait until the port's switch has its flows and a working interface for it.
+A port with a migration_target needs both on that hypervisor too.
 The exit code is 7 if that has not happened within --timeout.`,
 		Example: "  holdfast wait web-1 --timeout 2m && start-the-service",
 		Args:    cobra.ExactArgs(1),
@@ -47,6 +48,21 @@ func describePortStatus(status *holdfastv1.PortStatus) string {
 	if status.GetReason() != "" {
 		text += ": " + status.GetReason()
 	}
+	if status.GetTargetState() != "" {
+		text += "; " + describeTargetStatus(status)
+	}
+	return text
+}
+
+// describeTargetStatus returns "" for a port without a migration target.
+func describeTargetStatus(status *holdfastv1.PortStatus) string {
+	if status.GetTargetState() == "" {
+		return ""
+	}
+	text := fmt.Sprintf("%s on migration target %s", status.TargetState, status.MigrationTarget)
+	if status.TargetReason != "" {
+		text += ": " + status.TargetReason
+	}
 	return text
 }
 
@@ -59,7 +75,8 @@ func (o *operator) printPortStatuses(statuses []*holdfastv1.PortStatus, hasHeadi
 	}
 	for _, status := range statuses {
 		if o.format == formatTable {
-			rows.addRow(status.Id, status.State, status.Hypervisor, status.PortVersion, status.Reason)
+			reasons := slices.DeleteFunc([]string{status.Reason, describeTargetStatus(status)}, func(reason string) bool { return reason == "" })
+			rows.addRow(status.Id, status.State, status.Hypervisor, status.PortVersion, strings.Join(reasons, "; "))
 		} else if err := printJSONLine(o.output, status); err != nil {
 			return err
 		}

@@ -112,17 +112,19 @@ func (c *controller) readPortStatuses(ctx context.Context, version uint64, bindi
 	if len(bindings) == 0 {
 		return nil, nil
 	}
-	tracker, now, hypervisors := &c.ports.tracker, time.Now(), map[string]bool{}
+	tracker, now, reports := &c.ports.tracker, time.Now(), portstatus.Reports{}
 	for _, binding := range bindings {
-		hypervisors[binding.Hypervisor] = true
-		if tracker.GetSwitch(now, binding.Hypervisor).Version < binding.Version {
-			tracker.Await(binding.Hypervisor, binding.Version)
+		for _, hypervisor := range binding.ListHypervisors() {
+			reports[hypervisor] = tracker.GetSwitch(now, hypervisor)
+			if reports[hypervisor].Version < binding.Version {
+				tracker.Await(hypervisor, binding.Version)
+			}
 		}
 	}
-	c.refreshSwitchStates(func(*intent.Snapshot) []string { return slices.Collect(maps.Keys(hypervisors)) })
+	c.refreshSwitchStates(func(*intent.Snapshot) []string { return slices.Collect(maps.Keys(reports)) })
 	now = time.Now()
-	for _, binding := range bindings {
-		statuses = append(statuses, binding.GetStatus(tracker.GetSwitch(now, binding.Hypervisor)))
+	for hypervisor := range reports {
+		reports[hypervisor] = tracker.GetSwitch(now, hypervisor)
 	}
 	filter := intent.Filter{Kind: intent.KindPort}
 	if len(bindings) == 1 {
@@ -132,10 +134,8 @@ func (c *controller) readPortStatuses(ctx context.Context, version uint64, bindi
 	if _, isCompacted := errors.AsType[*watch.CompactedError](err); isCompacted {
 		return nil, apiserver.NewRefusal(apiserver.ReasonNotReady, err) // The replica has installed a checkpoint meanwhile.
 	}
-	for _, status := range statuses {
-		if status.State == portstatus.StateActive && isSuperseded[status.Id] {
-			status.State, status.Reason = portstatus.StatePending, portstatus.ReasonPending
-		}
+	for _, binding := range bindings {
+		statuses = append(statuses, binding.GetStatus(reports, isSuperseded[binding.ID]))
 	}
 	return statuses, err
 }
@@ -160,7 +160,7 @@ func (s intentService) WaitForPort(ctx context.Context, call *connect.Request[ho
 		if err != nil {
 			return nil, err
 		}
-		if statuses[0].State == portstatus.StateActive || !time.Now().Before(deadline) {
+		if statuses[0].IsActive() || !time.Now().Before(deadline) {
 			return connect.NewResponse(statuses[0]), nil
 		}
 		if err := cmp.Or(ctx.Err(), s.checkAvailable()); err != nil {

@@ -59,3 +59,23 @@ func TestPortStatusSurvivesEveryFailover(t *testing.T) {
 	_, body := f.postJSON(f.dial(f.Controllers[0]).httpClient, f.Controllers[0], api.IntentServiceGetProcedure, `{"kind": "port", "id": "port-9", "include_status": true}`)
 	f.requireContains(body, `"port_status"`, `"unknown"`, "no agent is connected")
 }
+
+func TestWaitForPortCoversItsMigrationTarget(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	f.startFleet(2)
+	migrating := putPort(0)
+	migrating.GetPut().GetPort().MigrationTarget = "hv-1"
+	f.apply(migrating)
+	status, err := f.client.WaitForPort(f.ctx, "port-0")
+	require.NoError(t, err)
+	require.Equal(t, []string{"active", "active", "hv-1"}, []string{status.State, status.TargetState, status.MigrationTarget})
+
+	migrating.GetPut().GetPort().MigrationTarget = "hv-9"
+	f.apply(putHypervisor(9), migrating)
+	ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
+	defer cancel()
+	status, err = f.client.WaitForPort(ctx, "port-0")
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Equal(t, []string{"unknown", "no agent is connected"}, []string{status.GetTargetState(), status.GetTargetReason()})
+}

@@ -92,7 +92,7 @@ func (c *controller) addDownPorts(response *holdfastv1.WaitForVersionResponse, r
 			}
 			response.DownPortCount++
 			if response.DownPortCount <= maxListedProblems {
-				response.DownPorts = append(response.DownPorts, binding.GetStatus(portstatus.Switch{Version: binding.Version, Condition: condition}))
+				response.DownPorts = append(response.DownPorts, binding.GetStatus(portstatus.Reports{hypervisor: {Version: binding.Version, Condition: condition}}, false))
 			}
 		}
 	}

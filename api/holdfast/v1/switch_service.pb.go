@@ -599,9 +599,15 @@ type PortStatus struct {
 	Reason     string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	Hypervisor string `protobuf:"bytes,4,opt,name=hypervisor,proto3" json:"hypervisor,omitempty"`
 	// The version of the port that state refers to.
-	PortVersion   uint64 `protobuf:"varint,5,opt,name=port_version,json=portVersion,proto3" json:"port_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PortVersion uint64 `protobuf:"varint,5,opt,name=port_version,json=portVersion,proto3" json:"port_version,omitempty"`
+	// The next three are set only while the port has a migration_target.
+	// The state on that hypervisor: active, pending, down or unknown.
+	TargetState string `protobuf:"bytes,6,opt,name=target_state,json=targetState,proto3" json:"target_state,omitempty"`
+	// Why target_state is not active.
+	TargetReason    string `protobuf:"bytes,7,opt,name=target_reason,json=targetReason,proto3" json:"target_reason,omitempty"`
+	MigrationTarget string `protobuf:"bytes,8,opt,name=migration_target,json=migrationTarget,proto3" json:"migration_target,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PortStatus) Reset() {
@@ -667,6 +673,27 @@ func (x *PortStatus) GetPortVersion() uint64 {
 		return x.PortVersion
 	}
 	return 0
+}
+
+func (x *PortStatus) GetTargetState() string {
+	if x != nil {
+		return x.TargetState
+	}
+	return ""
+}
+
+func (x *PortStatus) GetTargetReason() string {
+	if x != nil {
+		return x.TargetReason
+	}
+	return ""
+}
+
+func (x *PortStatus) GetMigrationTarget() string {
+	if x != nil {
+		return x.MigrationTarget
+	}
+	return ""
 }
 
 // TraceHop is the packet's path through one switch.
@@ -1349,7 +1376,7 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\x04hops\x18\x04 \x03(\v2\x15.holdfast.v1.TraceHopR\x04hops\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bwarnings\x18\x06 \x03(\tR\bwarnings\x12<\n" +
-	"\rport_statuses\x18\a \x03(\v2\x17.holdfast.v1.PortStatusR\fportStatuses\"\x8d\x01\n" +
+	"\rport_statuses\x18\a \x03(\v2\x17.holdfast.v1.PortStatusR\fportStatuses\"\x80\x02\n" +
 	"\n" +
 	"PortStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -1358,7 +1385,10 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\n" +
 	"hypervisor\x18\x04 \x01(\tR\n" +
 	"hypervisor\x12!\n" +
-	"\fport_version\x18\x05 \x01(\x04R\vportVersion\"X\n" +
+	"\fport_version\x18\x05 \x01(\x04R\vportVersion\x12!\n" +
+	"\ftarget_state\x18\x06 \x01(\tR\vtargetState\x12#\n" +
+	"\rtarget_reason\x18\a \x01(\tR\ftargetReason\x12)\n" +
+	"\x10migration_target\x18\b \x01(\tR\x0fmigrationTarget\"X\n" +
 	"\bTraceHop\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +

@@ -212,6 +212,9 @@ func (m *PortStatus) CloneVT() *PortStatus {
 	r.Reason = m.Reason
 	r.Hypervisor = m.Hypervisor
 	r.PortVersion = m.PortVersion
+	r.TargetState = m.TargetState
+	r.TargetReason = m.TargetReason
+	r.MigrationTarget = m.MigrationTarget
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -775,6 +778,15 @@ func (this *PortStatus) EqualVT(that *PortStatus) bool {
 		return false
 	}
 	if this.PortVersion != that.PortVersion {
+		return false
+	}
+	if this.TargetState != that.TargetState {
+		return false
+	}
+	if this.TargetReason != that.TargetReason {
+		return false
+	}
+	if this.MigrationTarget != that.MigrationTarget {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1663,6 +1675,27 @@ func (m *PortStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MigrationTarget) > 0 {
+		i -= len(m.MigrationTarget)
+		copy(dAtA[i:], m.MigrationTarget)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MigrationTarget)))
+		i--
+		dAtA[i] = 0x42
+	}
+	if len(m.TargetReason) > 0 {
+		i -= len(m.TargetReason)
+		copy(dAtA[i:], m.TargetReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TargetReason)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.TargetState) > 0 {
+		i -= len(m.TargetState)
+		copy(dAtA[i:], m.TargetState)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TargetState)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.PortVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PortVersion))
 		i--
@@ -2506,6 +2539,18 @@ func (m *PortStatus) SizeVT() (n int) {
 	}
 	if m.PortVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PortVersion))
+	}
+	l = len(m.TargetState)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.TargetReason)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.MigrationTarget)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4253,6 +4298,102 @@ func (m *PortStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetState", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TargetState = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TargetReason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MigrationTarget", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MigrationTarget = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

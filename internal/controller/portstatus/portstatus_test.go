@@ -48,7 +48,7 @@ func TestStatusSurvivesAFailoverAndOnlyChangesAreSent(t *testing.T) {
 	port := Binding{ID: "p", Hypervisor: "hv", Version: 10, Slot: 9}
 	requireState := func(expected string) {
 		t.Helper()
-		require.Equal(t, expected, port.GetStatus(tracker.GetSwitch(now, "hv")).State)
+		require.Equal(t, expected, port.GetStatus(Reports{"hv": tracker.GetSwitch(now, "hv")}, false).State)
 	}
 	requireState(StateUnknown)
 	first.sessions["hv"] = session.Info{Hypervisor: "hv", Epoch: 1, Version: 9, Health: newHealth(9)}
@@ -105,7 +105,7 @@ func TestReportOutlastsTheRemovalOfItsMaster(t *testing.T) {
 
 // The table is updated incrementally, so each watcher is compared with a recomputation.
 func TestWatchersEqualARecomputation(t *testing.T) {
-	seenStates := map[string]bool{}
+	seenStates, seenTargetStates := map[string]bool{}, map[string]bool{}
 	for seed := range uint64(20) {
 		state, generator, random := intent.NewState(), intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 2))
 		master, source := newFakeMaster(), Source{Feed: watch.NewFeed(watch.DefaultRetainedBytes), Tracker: new(Tracker)}
@@ -134,6 +134,7 @@ func TestWatchersEqualARecomputation(t *testing.T) {
 				for _, status := range response.Statuses {
 					require.NotEqual(t, into[status.Id], status.String(), "seed %d: a status is repeated", seed)
 					seenStates[status.State], into[status.Id] = true, status.String()
+					seenTargetStates[status.TargetState] = true
 					if status.State == StateRemoved {
 						delete(into, status.Id)
 					}
@@ -164,7 +165,11 @@ func TestWatchersEqualARecomputation(t *testing.T) {
 			expected, listed := map[string]string{}, map[string]string{}
 			for _, port := range ports {
 				binding := FindBinding(state.Peek(), port.GetPort().Id)
-				expected[binding.ID] = binding.GetStatus(source.Tracker.GetSwitch(time.Now(), binding.Hypervisor)).String()
+				reports := Reports{}
+				for _, hypervisor := range binding.ListHypervisors() {
+					reports[hypervisor] = source.Tracker.GetSwitch(time.Now(), hypervisor)
+				}
+				expected[binding.ID] = binding.GetStatus(reports, false).String()
 			}
 			mutex.Unlock()
 			readStatuses(watcher, mirror)
@@ -176,4 +181,5 @@ func TestWatchersEqualARecomputation(t *testing.T) {
 		mutex.Lock() // It stops the table.
 	}
 	require.Len(t, seenStates, 6)
+	require.Subset(t, seenTargetStates, map[string]bool{StateActive: true, StatePending: true, StateDown: true})
 }

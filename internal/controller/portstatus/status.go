@@ -41,6 +41,25 @@ type Binding struct {
 	// NeedsTunnel is false in a cluster of one hypervisor.
 	NeedsTunnel bool
 	Network     uint32
+	// Target is the port's migration target, or "".
+	Target     string
+	TargetSlot uint16
+}
+
+// outcome is a state and its reason.
+type outcome struct{ state, reason string }
+
+// outcomes has those of a port on its hypervisor and on its migration target.
+type outcomes struct{ own, target outcome }
+
+// demoteActive replaces each StateActive by StatePending, except where confirmed has it too.
+func (o *outcomes) demoteActive(confirmed outcomes) {
+	if o.own.state == StateActive && confirmed.own.state != StateActive {
+		o.own = outcome{StatePending, ReasonPending}
+	}
+	if o.target.state == StateActive && confirmed.target.state != StateActive {
+		o.target = outcome{StatePending, ReasonPending}
+	}
 }
 
 // FindBinding returns a Binding whose Version is 0 if there is no port called id.
@@ -58,8 +77,9 @@ func FindUnusableBindings(snapshot *intent.Snapshot, hypervisor string, health *
 		if !HasSlot(health.UnusableSlots, uint16(slot)) {
 			continue
 		}
-		// The status of a migrating port is that on its own hypervisor, not on its target.
+		// A migration target gets its interface only after the wait for the switches.
 		if binding := FindBinding(snapshot, snapshot.GetPortIDBySlot(host.GetMetadata().Number, uint16(slot))); binding.Hypervisor == hypervisor {
+			binding.Target = ""
 			bindings = append(bindings, binding)
 		}
 	}
@@ -67,24 +87,54 @@ func FindUnusableBindings(snapshot *intent.Snapshot, hypervisor string, health *
 }
 
 func newBinding(snapshot *intent.Snapshot, port *intent.Port) Binding {
-	return Binding{port.ID, snapshot.GetID(intent.KindHypervisor, port.Hypervisor), port.Version, port.Slot, snapshot.CountResources(intent.KindHypervisor) > 1, port.Network}
+	return Binding{
+		ID: port.ID, Hypervisor: snapshot.GetID(intent.KindHypervisor, port.Hypervisor), Version: port.Version, Slot: port.Slot,
+		NeedsTunnel: snapshot.CountResources(intent.KindHypervisor) > 1, Network: port.Network,
+		Target: snapshot.GetID(intent.KindHypervisor, port.Target.Hypervisor), TargetSlot: port.Target.Slot,
+	}
 }
 
-// GetStatus returns the status of the port, given the report of its hypervisor.
-func (b *Binding) GetStatus(report Switch) *holdfastv1.PortStatus {
-	return b.exportStatus(b.computeState(report))
+// ListHypervisors returns those whose reports the status depends on. The first is "" for an unbound port.
+func (b *Binding) ListHypervisors() []string {
+	if b.Target == "" {
+		return []string{b.Hypervisor}
+	}
+	return []string{b.Hypervisor, b.Target}
 }
 
-func (b *Binding) exportStatus(state, reason string) *holdfastv1.PortStatus {
-	return &holdfastv1.PortStatus{Id: b.ID, State: state, Reason: reason, Hypervisor: b.Hypervisor, PortVersion: b.Version}
+// Reports has the reports of hypervisors.
+type Reports map[string]Switch
+
+// GetStatus returns the status of the port. With isSuperseded (see Source.FindSuperseded) it is active nowhere.
+func (b *Binding) GetStatus(reports Reports, isSuperseded bool) *holdfastv1.PortStatus {
+	computed := b.computeOutcomes(reports)
+	if isSuperseded {
+		computed.demoteActive(outcomes{})
+	}
+	return b.exportStatus(computed)
 }
 
-func (b *Binding) computeState(report Switch) (state, reason string) {
+func (b *Binding) exportStatus(computed outcomes) *holdfastv1.PortStatus {
+	return &holdfastv1.PortStatus{
+		Id: b.ID, State: computed.own.state, Reason: computed.own.reason, Hypervisor: b.Hypervisor, PortVersion: b.Version,
+		TargetState: computed.target.state, TargetReason: computed.target.reason, MigrationTarget: b.Target,
+	}
+}
+
+func (b *Binding) computeOutcomes(reports Reports) (computed outcomes) {
+	computed.own.state, computed.own.reason = b.computeState(b.Hypervisor, b.Slot, reports[b.Hypervisor])
+	if b.Target != "" {
+		computed.target.state, computed.target.reason = b.computeState(b.Target, b.TargetSlot, reports[b.Target])
+	}
+	return computed
+}
+
+func (b *Binding) computeState(hypervisor string, slot uint16, report Switch) (state, reason string) {
 	condition := report.Condition
 	switch blocking := FindBlockingProblem(condition.GetHealth(), b.NeedsTunnel); {
 	case b.Version == 0:
 		return StateRemoved, ""
-	case b.Hypervisor == "":
+	case hypervisor == "":
 		return StateUnbound, ""
 	case condition == nil:
 		return StateUnknown, "no agent is connected"
@@ -98,7 +148,7 @@ func (b *Binding) computeState(report Switch) (state, reason string) {
 		return StateUnknown, "the agent cannot write its table: " + condition.SwitchError
 	case report.Version < b.Version:
 		return StatePending, ReasonPending
-	case HasSlot(condition.Health.GetUnusableSlots(), b.Slot):
+	case HasSlot(condition.Health.GetUnusableSlots(), slot):
 		return StateDown, DescribeUnusablePort(condition.Health, b.ID)
 	case slices.Contains(condition.Health.GetUnmappedNetworks(), b.Network):
 		return StateDown, ReasonUnmapped

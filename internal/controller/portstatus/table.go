@@ -49,8 +49,8 @@ func (s Source) FindSuperseded(ctx context.Context, filter intent.Filter, versio
 // record is the immutable status of one port.
 type record struct {
 	Binding
-	terms         intent.Terms
-	state, reason string
+	outcomes
+	terms intent.Terms
 }
 
 func newRecord(snapshot *intent.Snapshot, port intent.Resource) *record {
@@ -91,6 +91,8 @@ type table struct {
 	isSuperseded map[string]bool
 	hosts        map[string]*host
 	hostsByPort  map[string]*host
+	// migratingIDs are the ports with a migration target. They are few, so each round computes their status again.
+	migratingIDs map[string]bool
 	// events are the latest ones, and droppedEventCount precede them.
 	events            []event
 	droppedEventCount int
@@ -119,7 +121,7 @@ func (t *table) run() {
 			t.applyRound(version, changed, reports)
 		}
 		if t.watcherCount == 0 && time.Since(t.lastUse) > idleTimeout {
-			t.hosts, t.hostsByPort, t.events = nil, nil, nil
+			t.hosts, t.hostsByPort, t.migratingIDs, t.events = nil, nil, nil, nil
 			t.isStopped.Store(true)
 		}
 		t.mutex.Unlock()
@@ -147,7 +149,9 @@ func (t *table) readChangedPorts() (version uint64, changed map[string]*record) 
 		if port := snapshot.FindResource(intent.KindPort, id); port != nil {
 			if current := newRecord(snapshot, port); scopeTerms.Matches(current.terms) {
 				changed[id] = current
-				t.source.Tracker.Await(current.Hypervisor, current.Version)
+				for _, hypervisor := range current.ListHypervisors() {
+					t.source.Tracker.Await(hypervisor, current.Version)
+				}
 			}
 		}
 	}
@@ -156,17 +160,27 @@ func (t *table) readChangedPorts() (version uint64, changed map[string]*record) 
 			t.source.Tracker.Await(hypervisor, h.pendingVersion)
 		}
 	}
+	for id := range t.migratingIDs {
+		if port := t.getPort(id); port.target.state == StatePending {
+			t.source.Tracker.Await(port.Target, port.Version)
+		}
+	}
 	return snapshot.GetVersion(), changed
 }
 
+func (t *table) getPort(id string) *record { return t.hostsByPort[id].ports[id] }
+
 // readReports returns the report of each hypervisor that has a port in the table or in changed.
-func (t *table) readReports(changed map[string]*record) map[string]Switch {
-	now, reports := time.Now(), make(map[string]Switch, len(t.hosts))
+func (t *table) readReports(changed map[string]*record) Reports {
+	now, reports := time.Now(), make(Reports, len(t.hosts))
 	for hypervisor := range t.hosts {
 		reports[hypervisor] = Switch{}
 	}
 	for _, port := range changed {
-		reports[port.Hypervisor] = Switch{}
+		reports[port.Hypervisor], reports[port.Target] = Switch{}, Switch{}
+	}
+	for id := range t.migratingIDs {
+		reports[t.getPort(id).Target] = Switch{}
 	}
 	for hypervisor := range reports {
 		reports[hypervisor] = t.source.Tracker.GetSwitch(now, hypervisor)
@@ -174,10 +188,10 @@ func (t *table) readReports(changed map[string]*record) map[string]Switch {
 	return reports
 }
 
-func (t *table) applyRound(version uint64, changed map[string]*record, reports map[string]Switch) {
+func (t *table) applyRound(version uint64, changed map[string]*record, reports Reports) {
 	isFirstRound := t.hosts == nil
 	if isFirstRound {
-		t.hosts, t.hostsByPort = map[string]*host{}, make(map[string]*host, len(changed))
+		t.hosts, t.hostsByPort, t.migratingIDs = map[string]*host{}, make(map[string]*host, len(changed)), map[string]bool{}
 	}
 	for hypervisor, h := range t.hosts {
 		previous := h.report
@@ -188,13 +202,18 @@ func (t *table) applyRound(version uint64, changed map[string]*record, reports m
 			h.pendingVersion = 0
 			for id, port := range h.ports {
 				if changed[id] == nil {
-					t.putPort(h, port, *port)
+					t.putPort(h, port, *port, reports)
 				}
 			}
 		}
 	}
+	for id := range t.migratingIDs {
+		if port := t.getPort(id); changed[id] == nil {
+			t.putPort(t.hostsByPort[id], port, *port, reports)
+		}
+	}
 	for id, port := range changed {
-		t.replacePort(id, port, reports[port.Hypervisor])
+		t.replacePort(id, port, reports)
 	}
 	if excess := len(t.events) - maxRetainedEvents; isFirstRound {
 		t.events = nil
@@ -207,12 +226,13 @@ func (t *table) applyRound(version uint64, changed map[string]*record, reports m
 	t.roundEnded = make(chan struct{})
 }
 
-func (t *table) replacePort(id string, port *record, report Switch) {
+func (t *table) replacePort(id string, port *record, reports Reports) {
 	var previous *record
 	if h := t.hostsByPort[id]; h != nil {
 		previous = h.ports[id]
 		delete(h.ports, id)
 		delete(t.hostsByPort, id)
+		delete(t.migratingIDs, id)
 	}
 	if port.terms == nil {
 		if previous != nil {
@@ -222,27 +242,33 @@ func (t *table) replacePort(id string, port *record, report Switch) {
 	}
 	h := t.hosts[port.Hypervisor]
 	if h == nil {
-		h = &host{report: report, ports: map[string]*record{}}
+		h = &host{report: reports[port.Hypervisor], ports: map[string]*record{}}
 		t.hosts[port.Hypervisor] = h
 	}
 	t.hostsByPort[id] = h
-	t.putPort(h, previous, *port)
+	if port.Target != "" {
+		t.migratingIDs[id] = true
+	}
+	t.putPort(h, previous, *port, reports)
 }
 
 // putPort completes port, and adds an event if it differs from previous, which may be nil.
-func (t *table) putPort(h *host, previous *record, port record) {
-	port.state, port.reason = port.computeState(h.report)
-	wasActive := previous != nil && previous.Version == port.Version && previous.state == StateActive
-	if port.state == StateActive && t.isSuperseded[port.ID] && !wasActive {
-		port.state, port.reason = StatePending, ReasonPending
+func (t *table) putPort(h *host, previous *record, port record, reports Reports) {
+	port.outcomes = port.computeOutcomes(reports)
+	if t.isSuperseded[port.ID] {
+		var confirmed outcomes
+		if previous != nil && previous.Version == port.Version {
+			confirmed = previous.outcomes
+		}
+		port.demoteActive(confirmed)
 	}
-	if port.state == StatePending {
+	if port.own.state == StatePending {
 		h.pendingVersion = max(h.pendingVersion, port.Version)
 	}
 	added := event{id: port.ID}
 	if previous != nil {
 		added.before = previous.terms
-		added.isSameStatus = previous.Version == port.Version && previous.state == port.state && previous.reason == port.reason
+		added.isSameStatus = previous.Version == port.Version && previous.outcomes == port.outcomes
 		if added.isSameStatus && previous.Binding == port.Binding && slices.Equal(previous.terms, port.terms) {
 			h.ports[port.ID] = previous
 			return

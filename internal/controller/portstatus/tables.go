@@ -27,7 +27,7 @@ type Tables struct {
 func NewTables(source Source) *Tables { return &Tables{source: source, byScope: map[scope]*table{}} }
 
 // NewWatcher waits for a round that starts after its call. Its first batch has every port that matches filter or,
-// with fromVersion, those that are not active or have changed since. The error is that of ctx or of Source.ReserveMemory, or a *watch.CompactedError.
+// with fromVersion, those that are not active, migrate or have changed since. The error is that of ctx or of Source.ReserveMemory, or a *watch.CompactedError.
 func (t *Tables) NewWatcher(ctx context.Context, filter intent.Filter, fromVersion *uint64) (*Watcher, error) {
 	filter.Kind = intent.KindPort
 	w := &Watcher{table: t.acquireTable(scope{filter.ID, filter.Hypervisor}), filter: filter.GetTerms()}

@@ -59,7 +59,7 @@ func (w *Watcher) readFirstBatch(ctx context.Context, filter intent.Filter, from
 	scanSelected := func(yield func(string, *record) bool) {
 		for _, h := range t.hosts {
 			for id, port := range h.ports {
-				if (fromVersion == nil || port.state != StateActive || changed[id]) && w.filter.Matches(port.terms) && !yield(id, port) {
+				if (fromVersion == nil || port.own.state != StateActive || port.Target != "" || changed[id]) && w.filter.Matches(port.terms) && !yield(id, port) {
 					return
 				}
 			}
@@ -115,7 +115,7 @@ func (w *Watcher) Read() (response *holdfastv1.WatchPortStatusResponse, more <-c
 		switch matchedBefore, matchesAfter := w.filter.Matches(next.before), next.after != nil && w.filter.Matches(next.after.terms); {
 		case matchedBefore && matchesAfter && next.isSameStatus:
 		case matchesAfter:
-			response.Statuses = append(response.Statuses, next.after.exportStatus(next.after.state, next.after.reason))
+			response.Statuses = append(response.Statuses, next.after.exportStatus(next.after.outcomes))
 		case matchedBefore:
 			response.Statuses = append(response.Statuses, &holdfastv1.PortStatus{Id: next.id, State: StateRemoved})
 		}

@@ -82,9 +82,9 @@ type IntentServiceClient interface {
 	// out_of_range if this controller no longer has them all: try another, and then list again.
 	Watch(context.Context, *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchResponse], error)
 	// WatchPortStatus streams the status of the matching ports, and then each change of it.
-	// With from_version, the first batch omits the ports that are active and unchanged since that version.
+	// With from_version, the first batch omits the ports that are active, have no migration_target and are unchanged since that version.
 	WatchPortStatus(context.Context, *connect.Request[v1.WatchRequest]) (*connect.ServerStreamForClient[v1.WatchPortStatusResponse], error)
-	// WaitForPort returns when a port is active, or when the timeout expires.
+	// WaitForPort returns when a port is active, also on its migration_target, or when the timeout expires.
 	WaitForPort(context.Context, *connect.Request[v1.WaitForPortRequest]) (*connect.Response[v1.PortStatus], error)
 	// WaitForVersion returns when every switch that a version affects has
 	// applied it, or when the timeout expires.
@@ -232,9 +232,9 @@ type IntentServiceHandler interface {
 	// out_of_range if this controller no longer has them all: try another, and then list again.
 	Watch(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchResponse]) error
 	// WatchPortStatus streams the status of the matching ports, and then each change of it.
-	// With from_version, the first batch omits the ports that are active and unchanged since that version.
+	// With from_version, the first batch omits the ports that are active, have no migration_target and are unchanged since that version.
 	WatchPortStatus(context.Context, *connect.Request[v1.WatchRequest], *connect.ServerStream[v1.WatchPortStatusResponse]) error
-	// WaitForPort returns when a port is active, or when the timeout expires.
+	// WaitForPort returns when a port is active, also on its migration_target, or when the timeout expires.
 	WaitForPort(context.Context, *connect.Request[v1.WaitForPortRequest]) (*connect.Response[v1.PortStatus], error)
 	// WaitForVersion returns when every switch that a version affects has
 	// applied it, or when the timeout expires.
