@@ -134,9 +134,6 @@ type Agent struct {
 func New(config Config) (*Agent, error) {
 	config.Tuning.SnapshotEncoding = cmp.Or(config.Tuning.SnapshotEncoding, DefaultSnapshotEncoding)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("hypervisor", config.Hypervisor)
-	if config.DialDatagram == nil {
-		config.DialDatagram = DialDatagram
-	}
 	if err := ValidateConfig(config); err != nil {
 		return nil, err
 	}

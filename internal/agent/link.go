@@ -16,6 +16,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/transport/dial"
 	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // link performs the I/O of one contact. One goroutine dials and then reads it.
@@ -97,7 +98,7 @@ func (l *link) connect() (err error) {
 	if config.Dial != nil {
 		l.socket, err = config.Dial(l.ctx, l.controller)
 	} else {
-		l.socket, err = dial.Connect(l.ctx, &net.Dialer{KeepAlive: -1}, l.controller.Address)
+		l.socket, err = dial.Connect(l.ctx, sockets.GetNetwork(l.ctx).AdaptDialer(&net.Dialer{KeepAlive: -1}), l.controller.Address)
 	}
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
 	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -51,9 +52,7 @@ func newSession(l *link, isLastResort bool) *session {
 
 // DialDatagram returns a UDP socket between the IP addresses of connection, with the same remote port.
 func DialDatagram(_ Controller, connection net.Conn) (net.Conn, error) {
-	local := net.UDPAddrFromAddrPort(datagram.GetAddrPort(connection.LocalAddr()))
-	local.Port = 0
-	return net.DialUDP("udp", local, net.UDPAddrFromAddrPort(datagram.GetAddrPort(connection.RemoteAddr())))
+	return sockets.System.DialDatagrams(connection)
 }
 
 // start sends the Hello after previous has made its last write. This is what fences a superseded epoch.
@@ -61,8 +60,10 @@ func (s *session) start(previous *session, probe *protocol.Probe) {
 	config := &s.agent.config
 	secrets, err := datagram.ExportSecrets(s.tls.ConnectionState())
 	var socket net.Conn
-	if err == nil {
+	if err == nil && config.DialDatagram != nil {
 		socket, err = config.DialDatagram(s.controller, s.socket)
+	} else if err == nil {
+		socket, err = sockets.GetNetwork(s.ctx).DialDatagrams(s.socket)
 	}
 	if err == nil {
 		s.receiver = datagram.NewReceiver(secrets, socket)

@@ -88,8 +88,8 @@ func TestImportsFollowTheDataFlow(t *testing.T) {
 			return isWithin(edge.imported, "internal/bench") && !isWithin(edge.file, "internal/bench", "internal/testbed") &&
 				edge.file != "internal/cli/dev.go" && !strings.HasPrefix(edge.file, "internal/cli/bench")
 		},
-		"only main imports the commands": func(edge importEdge) bool {
-			return isWithin(edge.imported, "internal/cli") && !isWithin(edge.file, "cmd")
+		"only main and tests import the commands": func(edge importEdge) bool {
+			return isWithin(edge.imported, "internal/cli") && !isWithin(edge.file, "cmd", "internal/testbed")
 		},
 	}
 	for _, edge := range listImports(t) {

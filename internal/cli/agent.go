@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // agentOptions are the flags that agent and fleet share.
@@ -64,7 +64,7 @@ func (o *agentOptions) parseSeeds() ([]agent.Controller, error) {
 func (o *agentOptions) runAgents(ctx context.Context, agents []*agent.Agent, getDroppedLogCount func() uint64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	if o.listen != "" {
-		listener, err := net.Listen("tcp", o.listen)
+		listener, err := sockets.GetNetwork(ctx).Listen("tcp", o.listen)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
 		}
@@ -113,7 +113,7 @@ func newAgentCommand() *cobra.Command {
 		if config.Hypervisor == "" {
 			config.Hypervisor = config.Credentials.GetIdentity().Name
 		}
-		config.Tuning = options.tuning
+		config.Tuning, config.Logger = options.tuning, getLogger(command.Context())
 		if err := agent.ValidateConfig(config); err != nil {
 			return exitError{exitInvalid, err}
 		}

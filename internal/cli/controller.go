@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -53,7 +54,8 @@ calls in progress and exits.`,
 			if err := config.Validate(); err != nil {
 				return exitError{exitInvalid, err}
 			}
-			config.Logger, config.AuditLogger, config.OnStarted = slog.Default(), slog.Default(), notifyReady
+			logger := getLogger(command.Context())
+			config.Logger, config.AuditLogger, config.OnStarted = logger, logger, notifyReady
 			config.GetDroppedLogCount = logWriter.GetDroppedCount
 			fallbackFile := logbuffer.NewLazyFile(filepath.Join(config.DataDirectory, auditFallbackName), auditFallbackBytes)
 			auditWriter, fallbackSink := logWriter, io.Writer(fallbackFile)
@@ -73,11 +75,9 @@ calls in progress and exits.`,
 				fallbackFile.SetAwaitsSlowSyncs(awaitsSlowSyncs)
 				auditWriter.Flush()
 			}
-			if err := fastexit.Enable(); err != nil {
-				slog.Info("after a crash, connections will close only once memory is freed", "error", err)
+			if getEmbedding(command.Context()) == nil {
+				tuneControllerProcess(command.Context())
 			}
-			goruntime.Configure()
-			go goruntime.TuneGarbageCollector(command.Context())
 			return controller.Run(command.Context(), config)
 		},
 	}
@@ -98,6 +98,14 @@ calls in progress and exits.`,
 	requireFlags(command, "data-directory", "runtime-directory", "ca-file", "certificate-file", "key-file")
 	command.AddCommand(newControllerInitCommand(), newRestoreCommand(), newForceQuorumCommand())
 	return command
+}
+
+func tuneControllerProcess(ctx context.Context) {
+	if err := fastexit.Enable(); err != nil {
+		slog.Info("after a crash, connections will close only once memory is freed", "error", err)
+	}
+	goruntime.Configure()
+	go goruntime.TuneGarbageCollector(ctx)
 }
 
 func addDirectoryFlags(flags *pflag.FlagSet, dataDirectory, runtimeDirectory *string) {

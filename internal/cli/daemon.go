@@ -22,18 +22,24 @@ import (
 // command's error use the returned writer, which never blocks and which Main closes.
 func addDaemonFlags(command *cobra.Command) *logbuffer.Writer {
 	sink := &logSink{file: os.Stderr}
-	logWriter := logbuffer.NewWriter(sink)
+	output := &struct{ io.Writer }{sink}
+	logWriter := logbuffer.NewWriter(output)
 	command.SetErr(logWriter)
 	flags := command.Flags()
 	configFile := flags.String("config", "", "YAML `file` whose keys are flag names; flags on the command line take precedence")
 	logLevel := flags.String("log-level", "info", "minimum log `level`: debug, info, warn or error")
 	logFormat := flags.String("log-format", "text", "log `format`: text or json")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
-		// The default action of both ends the process, and the Go runtime raises SIGPIPE for
-		// a closed standard error. Unlike signal.Ignore, this does not affect child processes.
-		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
-		if err := sink.open(); err != nil {
-			return exitError{exitFailure, err}
+		setLogger := slog.SetDefault
+		if embedded := getEmbedding(command.Context()); embedded != nil {
+			output.Writer, setLogger = embedded.output, func(logger *slog.Logger) { embedded.logger = logger }
+		} else {
+			// The default action of both ends the process, and the Go runtime raises SIGPIPE for
+			// a closed standard error. Unlike signal.Ignore, this does not affect child processes.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
+			if err := sink.open(); err != nil {
+				return exitError{exitFailure, err}
+			}
 		}
 		if *configFile != "" {
 			if err := applyConfigFile(command.Flags(), *configFile); err != nil {
@@ -43,7 +49,7 @@ func addDaemonFlags(command *cobra.Command) *logbuffer.Writer {
 		if err := checkAddressFlags(command.Flags()); err != nil {
 			return err
 		}
-		return installLogger(logWriter, *logLevel, *logFormat)
+		return installLogger(setLogger, logWriter, *logLevel, *logFormat)
 	}
 	return logWriter
 }
@@ -61,7 +67,7 @@ func addCredentialFlags(flags *pflag.FlagSet, files *pki.Files) {
 	flags.StringVar(&files.KeyFile, "key-file", "", "PEM `file` with this identity's private key")
 }
 
-func installLogger(output io.Writer, levelName, format string) error {
+func installLogger(setLogger func(*slog.Logger), output io.Writer, levelName, format string) error {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(levelName)); err != nil {
 		return fmt.Errorf("invalid --log-level %q: expected debug, info, warn or error", levelName)
@@ -69,9 +75,9 @@ func installLogger(output io.Writer, levelName, format string) error {
 	options := &slog.HandlerOptions{Level: level}
 	switch format {
 	case "text":
-		slog.SetDefault(slog.New(slog.NewTextHandler(output, options)))
+		setLogger(slog.New(slog.NewTextHandler(output, options)))
 	case "json":
-		slog.SetDefault(slog.New(slog.NewJSONHandler(output, options)))
+		setLogger(slog.New(slog.NewJSONHandler(output, options)))
 	default:
 		return fmt.Errorf("invalid --log-format %q: expected text or json", format)
 	}

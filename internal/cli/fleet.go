@@ -43,7 +43,7 @@ func newFleetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config := agent.Config{Hypervisor: hypervisor, Controllers: controllers, Credentials: credentials, Switch: memory.New(), Tuning: options.tuning}
+			config := agent.Config{Hypervisor: hypervisor, Controllers: controllers, Credentials: credentials, Switch: memory.New(), Tuning: options.tuning, Logger: getLogger(command.Context())}
 			if *stateDirectory != "" {
 				config.StateDirectory = filepath.Join(*stateDirectory, hypervisor)
 			}
@@ -53,7 +53,9 @@ func newFleetCommand() *cobra.Command {
 			}
 			agents = append(agents, created)
 		}
-		agent.ConfigureFleetRuntime()
+		if getEmbedding(command.Context()) == nil {
+			agent.ConfigureFleetRuntime()
+		}
 		return options.runAgents(command.Context(), agents, logWriter.GetDroppedCount)
 	}
 	return command

@@ -16,6 +16,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 const (
@@ -60,7 +61,7 @@ func defineOperatorCommand(command *cobra.Command, options operatorOptions, run 
 			return newExitError(exitInvalid, "--timeout %s is not positive", *timeout)
 		}
 		debug.SetGCPercent(operatorGCPercent)
-		apiClient, err := newAPIClient(command.ErrOrStderr(), *configFile, *endpoints, files, options.disableHedging)
+		apiClient, err := newAPIClient(command, *configFile, *endpoints, files, options.disableHedging)
 		if errors.As(err, new(*pki.ExpiredError)) {
 			return err
 		} else if err != nil {
@@ -75,7 +76,7 @@ func defineOperatorCommand(command *cobra.Command, options operatorOptions, run 
 }
 
 // newAPIClient merges the configuration file with the flags, which take precedence.
-func newAPIClient(warnings io.Writer, configFile string, endpoints []string, files pki.Files, disableHedging bool) (*client.Client, error) {
+func newAPIClient(command *cobra.Command, configFile string, endpoints []string, files pki.Files, disableHedging bool) (*client.Client, error) {
 	// Falling back to a default file could send the command to another cluster.
 	if value, isSet := os.LookupEnv(configVariable); isSet && isBlank(value) && configFile == "" && len(endpoints) == 0 {
 		return nil, errors.New("$" + configVariable + " is empty: give it a value or unset it")
@@ -105,9 +106,9 @@ func newAPIClient(warnings io.Writer, configFile string, endpoints []string, fil
 		return nil, err
 	}
 	if expiry := pki.GetChainExpiry(certificate.Leaf); expiry.IsNear() {
-		printLine(warnings, "warning: your certificate expires at %s", expiry.NotAfter.UTC().Format(time.RFC3339))
+		printLine(command.ErrOrStderr(), "warning: your certificate expires at %s", expiry.NotAfter.UTC().Format(time.RFC3339))
 	}
-	return client.New(client.Config{Endpoints: endpoints, TLS: tlsConfig, DisableHedging: disableHedging})
+	return client.New(client.Config{Endpoints: endpoints, TLS: tlsConfig, DisableHedging: disableHedging, Dialer: sockets.GetDialer(command.Context())})
 }
 
 // findDefaultConfig returns the first default configuration file that exists, or "".

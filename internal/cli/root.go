@@ -87,7 +87,11 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	root, hasStarted := newRootCommand(), false
+	return execute(ctx, newRootCommand())
+}
+
+func execute(ctx context.Context, root *cobra.Command) (exitCode int) {
+	hasStarted := false
 	observeRun(root, func() { hasStarted = true })
 	command, err := root.ExecuteContextC(ctx)
 	errorOutput := command.ErrOrStderr()

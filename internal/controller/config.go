@@ -11,6 +11,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
 	"github.com/nalora-cloud/holdfast/internal/transport/connlimit"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // DefaultMaxConcurrentWrites holds the calls that arrive during a 400 ms
@@ -53,8 +54,6 @@ type Config struct {
 	GetDroppedLogCount func() uint64
 	// OnStarted is called once the listeners are open and the disk is loaded.
 	OnStarted func()
-
-	Network Network
 }
 
 // Validate checks the values that need no file or socket. Run calls it too.
@@ -79,13 +78,13 @@ type listeners struct {
 	api, peer, agent, metrics *connlimit.Listener
 }
 
-func openListeners(config *Config) (opened listeners, err error) {
+func openListeners(network sockets.Network, config *Config) (opened listeners, err error) {
 	limits, err := getConnectionLimits()
 	listen := func(purpose, address string, limits connlimit.Limits) *connlimit.Listener {
 		if err != nil {
 			return nil
 		}
-		inner, listenErr := config.Network.Listen("tcp", address)
+		inner, listenErr := network.Listen("tcp", address)
 		if listenErr != nil {
 			err = fmt.Errorf("open the %s listener: %w", purpose, listenErr)
 			return nil

@@ -22,6 +22,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/statemachine"
 	"github.com/nalora-cloud/holdfast/internal/session"
 	"github.com/nalora-cloud/holdfast/internal/transport/egress"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // controller is what the services and the background loops share.
@@ -65,12 +66,12 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	config.Network.setDefaults()
 	return restartWhileCorrupt(ctx, config.Logger, minCorruptionInterval, func() error { return runOnce(ctx, config) })
 }
 
 func runOnce(ctx context.Context, config Config) error {
-	sockets, err := openListeners(&config)
+	network := sockets.GetNetwork(ctx)
+	sockets, err := openListeners(network, &config)
 	defer sockets.closeAll()
 	if err != nil {
 		return err
@@ -87,7 +88,7 @@ func runOnce(ctx context.Context, config Config) error {
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
 		Egress: egressScheduler, ObserveSync: c.metrics.ObserveSync,
-		StateMachine: c.machine, Logger: config.Logger, DialerAdapter: config.Network.DialerAdapter,
+		StateMachine: c.machine, Logger: config.Logger, DialerAdapter: network.AdaptDialer,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown, ResumeOnReceipts: config.ResumeOnReceipts,
 		CheckPromotion: func(ctx context.Context, member consensus.Member) error {
@@ -103,7 +104,7 @@ func runOnce(ctx context.Context, config Config) error {
 		return err
 	}
 	c.sessionServer = session.NewServer(session.Config{
-		DatagramSocket: openDatagramSocket(&config, sockets.agent), Egress: egressScheduler,
+		DatagramSocket: openDatagramSocket(network, &config, sockets.agent), Egress: egressScheduler,
 		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
 		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.GetHistory, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
 		ReportOverload: c.node.ReportOverload, GetBacklog: func() time.Duration { return c.node.GetReplicaLag().Backlog },
@@ -114,7 +115,7 @@ func runOnce(ctx context.Context, config Config) error {
 		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4), GetBacklog: func() time.Duration { return c.sessionServer.GetBacklogAge() },
 	})
 	c.peers = peers.NewClients(peers.Config{
-		LocalName: config.Name, Local: peerService{c}, Credentials: config.Credentials, DialerAdapter: config.Network.DialerAdapter,
+		LocalName: config.Name, Local: peerService{c}, Credentials: config.Credentials, DialerAdapter: network.AdaptDialer,
 		Node: c.node, GetHypervisorSnapshot: c.machine.GetHypervisorSnapshot,
 	})
 	c.initializePortStatus()

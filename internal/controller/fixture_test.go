@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -21,6 +20,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // testTimeout bounds one test on a machine that many test packages share.
@@ -28,7 +29,7 @@ const testTimeout = time.Minute
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// fixture is a cluster of real processes.
+// fixture is a cluster of real processes, or in virtual time of goroutines.
 type fixture struct {
 	*cluster.Cluster
 	t   *testing.T
@@ -42,11 +43,12 @@ func startFixture(t *testing.T, options cluster.Options) *fixture {
 	t.Helper()
 	options.ControllerArguments = append(options.ControllerArguments, "--hold-down=500ms")
 	f := &fixture{Cluster: clustertest.Start(t, options), t: t}
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(virtualtime.WithNetwork(t.Context()), testTimeout)
 	t.Cleanup(cancel)
 	f.ctx = ctx
 	config, err := client.LoadConfig(f.ClientConfigFile)
 	f.requireNoError(err)
+	config.Dialer = sockets.GetDialer(ctx)
 	f.client, err = client.New(config)
 	f.requireNoError(err)
 	t.Cleanup(f.client.Close)
@@ -132,7 +134,7 @@ func (f *fixture) dialAs(controller *cluster.Controller, identity pki.Identity, 
 	f.requireNoError(err)
 	credentials, err := authority.Issue(identity)
 	f.requireNoError(err)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}}
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), ForceAttemptHTTP2: true, MaxConnsPerHost: 1, DialContext: sockets.GetDialer(f.ctx).DialContext}}
 	f.t.Cleanup(httpClient.CloseIdleConnections)
 	url, options := controller.GetAPIURL(), append(options, client.WithSchemaVersion())
 	return stubs{
@@ -272,7 +274,7 @@ func (f *fixture) postJSON(httpClient *http.Client, controller *cluster.Controll
 }
 
 func (f *fixture) runHoldfast(arguments ...string) error {
-	if output, err := exec.CommandContext(f.ctx, f.Binary, arguments...).CombinedOutput(); err != nil {
+	if output, err := f.RunCommand(f.ctx, arguments...); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
 	return nil

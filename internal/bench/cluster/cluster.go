@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 
@@ -49,6 +48,8 @@ type Options struct {
 	// InterceptSyncs enables Controller.DelaySyncs, and makes each sync a little slower.
 	InterceptSyncs bool
 	Disk           DiskOptions
+	// Launcher runs the commands. Default: process.System.
+	Launcher process.Launcher
 	// OnReserved, if set, is called once no other launcher can be using
 	// Directory, before any controller starts.
 	OnReserved func()
@@ -65,6 +66,7 @@ type Cluster struct {
 	// HTTPClient presents the administrator's certificate.
 	HTTPClient *http.Client
 
+	launcher    process.Launcher
 	ports       topology.PortReservations
 	links       [][]link.Link // By source and destination index.
 	proxies     sync.WaitGroup
@@ -76,7 +78,7 @@ type Cluster struct {
 // ready. ctx bounds only the start. The caller must call Close.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	proxyContext, stopProxies := context.WithCancel(context.WithoutCancel(ctx))
-	c := &Cluster{stopProxies: stopProxies}
+	c := &Cluster{launcher: cmp.Or(options.Launcher, process.System), stopProxies: stopProxies}
 	err := c.prepareControllers(ctx, options)
 	if err == nil && options.ProxyPeers {
 		err = c.startProxies(proxyContext)
@@ -118,6 +120,7 @@ func (c *Cluster) prepareControllers(ctx context.Context, options Options) (err 
 		controller := &Controller{
 			Controller:       addresses,
 			Index:            index,
+			launcher:         c.launcher,
 			DataDirectory:    c.getDataDirectory(addresses.Name),
 			RuntimeDirectory: c.getRuntimeDirectory(options, addresses.Name),
 			LogFile:          c.getLogFile(addresses.Name),
@@ -131,7 +134,7 @@ func (c *Cluster) prepareControllers(ctx context.Context, options Options) (err 
 		controller.configureDisk(options.Disk, options.InterceptSyncs)
 		c.Controllers = append(c.Controllers, controller)
 	}
-	c.HTTPClient, err = c.Topology.NewAdminHTTPClient()
+	c.HTTPClient, err = c.Topology.NewAdminHTTPClient(ctx)
 	if err != nil {
 		return err
 	}
@@ -187,7 +190,7 @@ func (c *Cluster) createTopology(ctx context.Context, options Options) (err erro
 			if options.FeatureVersion != 0 {
 				arguments = append(arguments, fmt.Sprintf("--feature-version=%d", options.FeatureVersion))
 			}
-			output, err := exec.CommandContext(ctx, c.Binary, arguments...).CombinedOutput()
+			output, err := c.RunCommand(ctx, arguments...)
 			if err != nil {
 				return fmt.Errorf("initialize %s: %w: %s", controller.Name, err, output)
 			}
@@ -233,11 +236,16 @@ func (c *Cluster) ReserveAddress() (string, error) { return c.ports.ReserveFreeA
 
 // StartChild runs holdfast with arguments, logging to name.log. Close kills it.
 func (c *Cluster) StartChild(name string, arguments []string, environment ...string) (*process.Process, error) {
-	child, err := process.Start(append([]string{c.Binary}, arguments...), c.getLogFile(name), environment...)
+	child, err := c.launcher.Start(nil, append([]string{c.Binary}, arguments...), c.getLogFile(name), environment...)
 	if err == nil {
 		c.children = append(c.children, child)
 	}
 	return child, err
+}
+
+// RunCommand runs holdfast with arguments, and returns its standard output and standard error.
+func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	return c.launcher.Run(ctx, append([]string{c.Binary}, arguments...))
 }
 
 // GetCrashError joins the errors of the controllers that exited by themselves.

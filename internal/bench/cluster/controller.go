@@ -32,6 +32,7 @@ type Controller struct {
 	// Host is nil without Options.Underlay.
 	Host *underlay.Host
 
+	launcher     process.Launcher
 	preparations []func() error
 	syncDelay    process.SyncDelay
 	disk         simulatedDisk
@@ -51,7 +52,7 @@ func (c *Controller) Start() error {
 	if err := c.disk.beginObservation(c.DataDirectory); err != nil {
 		return err
 	}
-	started, err := process.StartPrepared(c.preparations, c.Command, c.LogFile)
+	started, err := c.launcher.Start(c.preparations, c.Command, c.LogFile)
 	if err != nil {
 		return err
 	}

@@ -2,12 +2,12 @@ package cluster
 
 import (
 	"context"
-	"net"
 	"strings"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/bench/link"
 	"github.com/nalora-cloud/holdfast/internal/bench/underlay"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // peerQueueLength holds several seconds of replication traffic on a delayed link.
@@ -31,7 +31,7 @@ func (c *Cluster) startProxies(ctx context.Context) error {
 			if source.Host != nil {
 				address = underlay.RouterAddress + address[strings.LastIndex(address, ":"):]
 			}
-			listener, err := net.Listen("tcp", address)
+			listener, err := sockets.GetNetwork(ctx).Listen("tcp", address)
 			if err != nil {
 				return err
 			}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // Link is one direction of a network path. The zero value forwards at once.
@@ -156,7 +158,7 @@ func (p Path) Serve(ctx context.Context, listener net.Listener, targetAddress st
 			if p.Forward.WaitForDelivery(ctx, time.Time{}) != nil {
 				return
 			}
-			if target, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress); err == nil {
+			if target, err := sockets.GetDialer(ctx).DialContext(ctx, "tcp", targetAddress); err == nil {
 				p.Relay(ctx, accepted, target)
 			}
 		})

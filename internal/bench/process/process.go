@@ -4,7 +4,9 @@ package process
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,9 +17,40 @@ import (
 
 // Process is one started child process. Its methods are safe for concurrent use.
 type Process struct {
-	command *exec.Cmd
+	program Program
 	logFile string
 	done    chan struct{}
+	// waitErr is set before done is closed.
+	waitErr error
+}
+
+// Program is what a Process controls.
+type Program interface {
+	GetPID() int
+	// Signal does nothing after the exit.
+	Signal(syscall.Signal)
+	// Wait returns nil for the exit code 0.
+	Wait() error
+}
+
+type childProgram struct{ *exec.Cmd }
+
+func (c childProgram) GetPID() int { return c.Process.Pid }
+
+func (c childProgram) Signal(signal syscall.Signal) {
+	_ = c.Process.Signal(signal) // Signalling one's own child fails only after its exit.
+}
+
+// Watch returns the Process of a program that has started.
+func Watch(program Program, logFile string) *Process {
+	p := &Process{program: program, logFile: logFile, done: make(chan struct{})}
+	go p.waitForExit()
+	return p
+}
+
+func (p *Process) waitForExit() {
+	p.waitErr = p.program.Wait()
+	close(p.done)
 }
 
 // Start runs command with its output appended to logFile. environment holds
@@ -35,12 +68,13 @@ func StartPrepared(preparations []func() error, command []string, logFile string
 	}
 	defer log.Close()
 
-	p := &Process{command: exec.Command(command[0], command[1:]...), logFile: logFile, done: make(chan struct{})}
-	p.command.Stdout, p.command.Stderr = log, log
-	p.command.Env = append(os.Environ(), environment...)
+	child := exec.Command(command[0], command[1:]...)
+	p := &Process{program: childProgram{child}, logFile: logFile, done: make(chan struct{})}
+	child.Stdout, child.Stderr = log, log
+	child.Env = append(os.Environ(), environment...)
 	// A separate process group keeps a terminal's SIGINT from the child, so
 	// that the parent decides the order of shutdown.
-	p.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 
 	started := make(chan error)
 	go func() {
@@ -53,11 +87,10 @@ func StartPrepared(preparations []func() error, command []string, logFile string
 				return
 			}
 		}
-		err := p.command.Start()
+		err := child.Start()
 		started <- err
 		if err == nil {
-			_ = p.command.Wait() // GetExitError reports the status.
-			close(p.done)
+			p.waitForExit()
 		}
 	}()
 	if err := <-started; err != nil {
@@ -67,7 +100,7 @@ func StartPrepared(preparations []func() error, command []string, logFile string
 }
 
 // GetPID returns the process ID.
-func (p *Process) GetPID() int { return p.command.Process.Pid }
+func (p *Process) GetPID() int { return p.program.GetPID() }
 
 // Done is closed when the process has exited.
 func (p *Process) Done() <-chan struct{} { return p.done }
@@ -94,25 +127,25 @@ func (p *Process) GetExitError() error {
 		log = log[panicOffset:min(len(log), panicOffset+maxTailBytes)]
 	}
 	tail := bytes.TrimSpace(log[max(0, len(log)-maxTailBytes):])
-	return fmt.Errorf("process %d ended (%s); from %s:\n%s", p.GetPID(), p.command.ProcessState, p.logFile, tail)
+	return fmt.Errorf("process %d ended (%w); from %s:\n%s", p.GetPID(), cmp.Or(p.waitErr, errors.New("exit status 0")), p.logFile, tail)
 }
 
 // Pause sends SIGSTOP.
-func (p *Process) Pause() { p.sendSignal(syscall.SIGSTOP) }
+func (p *Process) Pause() { p.program.Signal(syscall.SIGSTOP) }
 
 // Resume sends SIGCONT.
-func (p *Process) Resume() { p.sendSignal(syscall.SIGCONT) }
+func (p *Process) Resume() { p.program.Signal(syscall.SIGCONT) }
 
 // Kill sends SIGKILL and waits for the exit.
 func (p *Process) Kill() {
-	p.sendSignal(syscall.SIGKILL)
+	p.program.Signal(syscall.SIGKILL)
 	<-p.done
 }
 
 // Stop sends SIGTERM and waits for the exit. If timeout expires or ctx ends
 // first, it kills the process. It returns an error unless the exit code is 0.
 func (p *Process) Stop(ctx context.Context, timeout time.Duration) error {
-	p.sendSignal(syscall.SIGTERM)
+	p.program.Signal(syscall.SIGTERM)
 	p.Resume()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -121,12 +154,8 @@ func (p *Process) Stop(ctx context.Context, timeout time.Duration) error {
 	case <-ctx.Done():
 		p.Kill()
 	}
-	if p.command.ProcessState.Success() {
+	if p.waitErr == nil {
 		return nil
 	}
 	return p.GetExitError()
-}
-
-func (p *Process) sendSignal(signal syscall.Signal) {
-	_ = p.command.Process.Signal(signal) // Signalling one's own child fails only after its exit.
 }

@@ -19,7 +19,7 @@ func TestSyncDelayAppliesToChildren(t *testing.T) {
 		child, err := StartPrepared([]func() error{syncDelay.Install}, command, logFile)
 		require.NoError(t, err)
 		<-child.Done()
-		require.True(t, child.command.ProcessState.Success(), child.GetExitError())
+		require.True(t, child.waitErr == nil, child.GetExitError())
 		require.GreaterOrEqual(t, time.Since(start), delay)
 	}
 }

@@ -120,7 +120,7 @@ func (r *run) prepareWorkload() error {
 
 // gatherEvidence runs the phases that need the cluster.
 func (r *run) gatherEvidence(ctx context.Context) (err error) {
-	r.httpClient, err = r.topology.NewAdminHTTPClient()
+	r.httpClient, err = r.topology.NewAdminHTTPClient(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,11 +1,13 @@
 package topology
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"path/filepath"
 
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 var adminIdentity = pki.Identity{Role: pki.RoleAdmin, Name: "admin"}
@@ -75,13 +77,13 @@ func (t *Topology) getFiles(identity pki.Identity) pki.Files {
 
 func (t *Topology) getCertificateDirectory() string { return filepath.Join(t.Directory, "pki") }
 
-// NewAdminHTTPClient returns an HTTP/1.1 client with the administrator's
+// NewAdminHTTPClient returns an HTTP/1.1 client on the network of ctx, with the administrator's
 // certificate. A cancelled request closes its connection, so none outlives a
 // server that lost power.
-func (t *Topology) NewAdminHTTPClient() (*http.Client, error) {
+func (t *Topology) NewAdminHTTPClient(ctx context.Context) (*http.Client, error) {
 	credentials, err := pki.LoadCredentials(t.GetAdminFiles())
 	if err != nil {
 		return nil, err
 	}
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), DisableCompression: true}}, nil
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), DisableCompression: true, DialContext: sockets.GetDialer(ctx).DialContext}}, nil
 }

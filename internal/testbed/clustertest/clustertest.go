@@ -12,14 +12,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
-	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/slot"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // startTimeout allows for a machine that many test packages share.
@@ -51,7 +50,7 @@ func runTests(m *testing.M) (err error) {
 	if err := errors.Join(os.Unsetenv(slot.DirectoryVariable), os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+reportPrefix)); err != nil {
 		return err
 	}
-	m.Run()
+	virtualtime.Main(m)
 	reportPaths, _ := filepath.Glob(reportPrefix + ".*") // The pattern is valid.
 	for _, path := range reportPaths {
 		report, readErr := os.ReadFile(path)
@@ -61,10 +60,7 @@ func runTests(m *testing.M) (err error) {
 }
 
 // HasRaceDetector reports whether this process, and the binary that GetBinary builds, have the race detector.
-func HasRaceDetector() bool {
-	info, _ := debug.ReadBuildInfo()
-	return info != nil && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-}
+func HasRaceDetector() bool { return virtualtime.HasRaceDetector }
 
 var buildBinary = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv(binaryVariable); path != "" {
@@ -85,6 +81,9 @@ func GetBinary(t testing.TB) string {
 	if binaryDirectory == "" {
 		t.Fatal("TestMain must call clustertest.Main")
 	}
+	if virtualtime.IsActive() {
+		return embeddedBinary
+	}
 	path, err := buildBinary()
 	if err != nil {
 		t.Fatal(err)
@@ -96,7 +95,7 @@ func GetBinary(t testing.TB) string {
 func GetBinaryVariable(t testing.TB) string { return binaryVariable + "=" + GetBinary(t) }
 
 // Start starts a cluster that ends with the test. It fills in options.Binary
-// and options.Directory if they are empty. The test fails if a controller
+// and options.Directory if they are empty. In virtual time, its programs are goroutines. The test fails if a controller
 // exits by itself, and a failed test prints the end of each log.
 func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
@@ -106,8 +105,11 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
+	if virtualtime.IsActive() {
+		options.Launcher = embeddedLauncher{}
+	}
 	t.Cleanup(func() { PrintLogsOnFailure(t, options.Directory) })
-	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	ctx, cancel := context.WithTimeout(virtualtime.WithNetwork(t.Context()), startTimeout)
 	defer cancel()
 	started, err := cluster.Start(ctx, options)
 	if err != nil {

@@ -2,6 +2,7 @@ package convergence
 
 import (
 	"context"
+	"os"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/simnet"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
 )
 
@@ -159,4 +161,13 @@ func (w *world) requireConvergence(timeout time.Duration) {
 	for _, h := range w.hypervisors {
 		require.Zero(w.t, h.table.GetState().IdenticalWrites, h.name)
 	}
+}
+
+func TestMain(m *testing.M) { virtualtime.Main(m) }
+
+func runInVirtualTime(t *testing.T, test func(directory string)) {
+	if testing.Short() {
+		t.Skip("a case takes a core for 20 to 80 s")
+	}
+	virtualtime.Run(t, func() { test(os.TempDir()) })
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -21,8 +20,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/simnet"
-	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
-	"github.com/nalora-cloud/holdfast/internal/transport/dial"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
 )
 
@@ -71,11 +70,11 @@ func (n *node) getAddress(port uint16) string {
 
 func (n *node) getPath(name string) string { return filepath.Join(n.directory, n.name, name) }
 
-func (n *node) startProcess(run func(context.Context, *simnet.Process) error) {
+func (n *node) startProcess(run func(context.Context) error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	process := n.host.StartProcess()
 	n.process, n.cancel = process, cancel
-	n.running.Go(func() { assert.NoError(n.t, run(ctx, process), n.name) })
+	n.running.Go(func() { assert.NoError(n.t, run(sockets.WithNetwork(ctx, virtualtime.AdaptProcess(process))), n.name) })
 }
 
 // stop is SIGTERM, and returns when the process has exited.
@@ -128,27 +127,7 @@ func (c *controllerNode) start() {
 	for _, peer := range c.controllers {
 		config.Seeds = append(config.Seeds, peer.getAddress(peerPort))
 	}
-	c.startProcess(func(ctx context.Context, process *simnet.Process) error {
-		config.Network = controller.Network{
-			Listen:        process.Listen,
-			DialerAdapter: func(settings *net.Dialer) dial.Dialer { return process.NewDialer(settings) },
-			ListenDatagrams: func(net.Addr) (datagram.Socket, error) {
-				socket, err := process.ListenDatagrams(agentPort)
-				return packetSocket{socket}, err
-			},
-		}
-		return controller.Run(ctx, config)
-	})
-}
-
-// packetSocket is a datagram.Socket.
-type packetSocket struct{ *simnet.DatagramSocket }
-
-func (s packetSocket) WritePackets(packets []datagram.Packet) (unsent []datagram.Packet) {
-	for _, packet := range packets {
-		_, _ = s.WriteToUDPAddrPort(packet.Data, packet.Route.Remote) // A closed socket loses the packet.
-	}
-	return nil
+	c.startProcess(func(ctx context.Context) error { return controller.Run(ctx, config) })
 }
 
 type hypervisor struct {
@@ -157,19 +136,9 @@ type hypervisor struct {
 }
 
 func (h *hypervisor) start() {
-	h.startProcess(func(ctx context.Context, process *simnet.Process) error {
+	h.startProcess(func(ctx context.Context) error {
 		config := agent.Config{
 			Hypervisor: h.name, Credentials: h.credentials, Switch: h.table, RuntimeDirectory: h.getPath("runtime"), Logger: h.logger,
-			Dial: func(ctx context.Context, target agent.Controller) (net.Conn, error) {
-				return dial.Connect(ctx, process.NewDialer(&net.Dialer{}), target.Address)
-			},
-			DialDatagram: func(_ agent.Controller, connection net.Conn) (net.Conn, error) {
-				socket, err := process.DialDatagrams(datagram.GetAddrPort(connection.RemoteAddr()))
-				if err != nil {
-					return nil, err
-				}
-				return socket, nil
-			},
 		}
 		for _, c := range h.controllers {
 			config.Controllers = append(config.Controllers, agent.Controller{Name: c.name, Address: c.getAddress(agentPort)})

@@ -192,9 +192,19 @@ func (n *Network) AddHost() *Host {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	number := len(n.hosts) + 1
+	return n.addHost(netip.AddrFrom4([4]byte{198, 18, byte(number >> 8), byte(number)}))
+}
+
+// AddLoopbackHost is AddHost with the address 127.0.0.1.
+func (n *Network) AddLoopbackHost() *Host {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.addHost(netip.AddrFrom4([4]byte{127, 0, 0, 1}))
+}
+
+func (n *Network) addHost(address netip.Addr) *Host {
 	h := &Host{
-		Address: netip.AddrFrom4([4]byte{198, 18, byte(number >> 8), byte(number)}),
-		network: n, listeners: map[uint16]*listener{}, datagramSockets: map[uint16]*DatagramSocket{}, sentBytes: map[Service]int64{},
+		Address: address, network: n, listeners: map[uint16]*listener{}, datagramSockets: map[uint16]*DatagramSocket{}, sentBytes: map[Service]int64{},
 	}
 	n.hosts[h.Address] = h
 	return h
@@ -248,12 +258,12 @@ func (h *Host) GetSentBytes() map[Service]int64 {
 	return maps.Clone(h.sentBytes)
 }
 
-// allocatePort returns an ephemeral port that no datagram socket has.
+// allocatePort returns an ephemeral port that no listener or datagram socket has.
 func (h *Host) allocatePort() uint16 {
 	const firstEphemeralPort = 32768
 	for {
 		h.lastPort = max(h.lastPort+1, firstEphemeralPort)
-		if h.datagramSockets[h.lastPort] == nil {
+		if h.listeners[h.lastPort] == nil && h.datagramSockets[h.lastPort] == nil {
 			return h.lastPort
 		}
 	}

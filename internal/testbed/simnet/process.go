@@ -92,7 +92,7 @@ type listener struct {
 	isClosed  bool
 }
 
-// Listen has the signature of net.Listen. Of address, it uses only the port.
+// Listen has the signature of net.Listen. Of address, it uses only the port, where 0 selects a free one.
 func (p *Process) Listen(_, address string) (net.Listener, error) {
 	parsed, err := netip.ParseAddrPort(address)
 	if err != nil {
@@ -101,11 +101,15 @@ func (p *Process) Listen(_, address string) (net.Listener, error) {
 	n := p.host.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if p.isKilled || p.host.listeners[parsed.Port()] != nil {
+	port := parsed.Port()
+	if port == 0 {
+		port = p.host.allocatePort()
+	}
+	if p.isKilled || p.host.listeners[port] != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, syscall.EADDRINUSE)
 	}
-	l := &listener{process: p, address: netip.AddrPortFrom(p.host.Address, parsed.Port()), acceptors: newWaiter(n)}
-	p.host.listeners[parsed.Port()], p.sockets[l] = l, true
+	l := &listener{process: p, address: netip.AddrPortFrom(p.host.Address, port), acceptors: newWaiter(n)}
+	p.host.listeners[port], p.sockets[l] = l, true
 	return l, nil
 }
 
