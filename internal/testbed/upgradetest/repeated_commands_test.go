@@ -33,7 +33,7 @@ func (d *deployment) requireExitCode(expected int, arguments ...string) {
 }
 
 func TestCommandsKeepTheirOutcomesOnEarlierControllers(t *testing.T) {
-	for _, commit := range []string{release.Commit, release.SecondCommit} {
+	for _, commit := range []string{release.ThirdCommit, release.SecondCommit} {
 		t.Run(commit[:7], func(t *testing.T) {
 			t.Parallel()
 			d := startDeploymentOf(t, release.GetBinaryAt(t, commit), cluster.Options{VoterCount: 1})

@@ -10,7 +10,6 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func TestWatchOfAnUnnamedHistoryResumesOnThePreviousRelease(t *testing.T) {
@@ -24,23 +23,22 @@ func TestWatchOfAnUnnamedHistoryResumesOnThePreviousRelease(t *testing.T) {
 }
 
 func TestWatchOfAGeneratedStubResumesOnThePreviousReleaseAtFeatureVersion1(t *testing.T) {
-	knownbug.ExpectFailure(t, "the cluster has been restored", func(t *testing.T) {
-		d := startDeployment(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion1})
-		previous := d.Controllers[0].Command[0]
-		listWith := func(binary string) (listed *holdfastv1.ListResponse) {
-			d.replaceController(0, binary)
-			require.NoError(t, cluster.WaitUntil(d.ctx, func() (err error) {
-				listed, err = d.Client.List(d.ctx, &holdfastv1.ListRequest{})
-				return err
-			}))
-			return listed
-		}
-		listed := listWith(d.current)
-		listWith(previous)
-		stream, err := d.Client.Intent().Watch(d.ctx, connect.NewRequest(&holdfastv1.WatchRequest{FromVersion: &listed.Version, HistoryId: listed.HistoryId}))
-		require.NoError(t, err)
-		defer stream.Close()
-		stream.Receive()
-		require.NoError(t, stream.Err())
-	})
+	t.Parallel()
+	d := startDeployment(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion1})
+	previous := d.Controllers[0].Command[0]
+	listWith := func(binary string) (listed *holdfastv1.ListResponse) {
+		d.replaceController(0, binary)
+		require.NoError(t, cluster.WaitUntil(d.ctx, func() (err error) {
+			listed, err = d.Client.List(d.ctx, &holdfastv1.ListRequest{})
+			return err
+		}))
+		return listed
+	}
+	listed := listWith(d.current)
+	listWith(previous)
+	stream, err := d.Client.Intent().Watch(d.ctx, connect.NewRequest(&holdfastv1.WatchRequest{FromVersion: &listed.Version, HistoryId: listed.HistoryId}))
+	require.NoError(t, err)
+	defer stream.Close()
+	stream.Receive()
+	require.NoError(t, stream.Err())
 }
