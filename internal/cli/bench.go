@@ -27,6 +27,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/platform/hugepage"
 )
 
+// formatBrief is the output format with only the key figures.
+const formatBrief = "brief"
+
 // benchFlags holds the flags of bench that runner.Options does not take as they are.
 type benchFlags struct {
 	runner.Options
@@ -55,7 +58,7 @@ time to its last affected switch. The exit code is 7 if a promise is broken.
 Scenarios:` + scenarioHelp.String(),
 		Args: cobra.NoArgs,
 	}
-	values, format := addBenchFlags(command.Flags()), addFormatFlag(command)
+	values, format := addBenchFlags(command.Flags()), addFormatFlag(command, formatBrief)
 	command.MarkFlagsMutuallyExclusive("profile", "scale")
 	for _, name := range []string{"controllers", "non-voters", "fleets", "round-trip", "sync-delay", "controller-flag", "keep-directory", "underlay", "packet-loss", "packet-rate", "link-rate", "binary"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
@@ -126,6 +129,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.StringArrayVar(&f.Local.ControllerArguments, "controller-flag", nil, "`flag` for every controller, as --name=value; repeatable")
 	addAgentTuningFlags(flags, &f.AgentTuning)
 	flags.BoolVar(&f.DisableHedging, "disable-hedging", false, "send each change to one controller at a time")
+	flags.BoolVar(&f.DisablePhases, "disable-phases", false, "record no phases, which saves up to 128 MiB of /dev/shm per process")
 	flags.StringVar(&f.topologyDirectory, "topology", "", "use the running controllers and fleets of the `directory` that bench prepare wrote")
 	flags.StringVar(&f.faultLogFile, "fault-log", "", "with --topology: `file` to which you append each degradation that you inject")
 
@@ -217,9 +221,12 @@ func newProgressLogger(output io.Writer) *slog.Logger {
 }
 
 func writeBenchReport(result *report.Report, format, plotFile string, output io.Writer) (err error) {
-	if format == formatJSON {
+	switch format {
+	case formatJSON:
 		err = json.NewEncoder(output).Encode(result)
-	} else {
+	case formatBrief:
+		err = result.WriteBrief(output)
+	default:
 		err = result.WriteTable(output)
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/bench/benchfleet"
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
 func newBenchPrepareCommand() *cobra.Command {
@@ -84,6 +86,7 @@ func newBenchControllerCommand() *cobra.Command {
 	dataDirectory := flags.String("data-directory", "", "`directory` for the log and the checkpoints")
 	runtimeDirectory := flags.String("runtime-directory", "", "`directory` that a reboot empties (default /dev/shm/holdfast-CLUSTER_ID-NAME)")
 	create := flags.Bool("create", false, "create the data directory first; give it on the first start only")
+	disablePhases := flags.Bool("disable-phases", false, "record no phases, which saves 128 MiB in the runtime directory")
 	requireFlags(command, "data-directory")
 	addBenchRoleFlags(command, func(cluster *topology.Topology, index int, controllerFlags []string) error {
 		if index < 0 || index >= len(cluster.Controllers) {
@@ -101,9 +104,29 @@ func newBenchControllerCommand() *cobra.Command {
 				return fmt.Errorf("create the data directory: %w: %s", err, output)
 			}
 		}
+		environment := os.Environ()
+		if !*disablePhases {
+			variable, err := prepareTrace(*runtimeDirectory, *create)
+			if err != nil {
+				return err
+			}
+			environment = append(environment, variable)
+		}
 		// The process becomes the plain controller, so that signals reach it directly.
 		arguments := cluster.BuildControllerArguments(index, *dataDirectory, *runtimeDirectory)
-		return syscall.Exec(binary, slices.Concat([]string{binary}, arguments, controllerFlags), os.Environ())
+		return syscall.Exec(binary, slices.Concat([]string{binary}, arguments, controllerFlags), environment)
 	})
 	return command
+}
+
+// prepareTrace returns the environment variable that makes a controller record its phases, after those
+// of its earlier starts unless isFirstStart. The file is in the runtime directory, so a reboot loses it.
+func prepareTrace(runtimeDirectory string, isFirstStart bool) (variable string, err error) {
+	path := filepath.Join(runtimeDirectory, "phases")
+	if _, err := os.Stat(path); err != nil || isFirstStart {
+		if err := errors.Join(os.MkdirAll(runtimeDirectory, 0o700), phasetrace.CreateFile(path, phasetrace.MaxFileSize)); err != nil {
+			return "", fmt.Errorf("create the phase trace, which --disable-phases leaves out: %w", err)
+		}
+	}
+	return phasetrace.FileVariable + "=" + path, nil
 }

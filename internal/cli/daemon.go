@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 )
 
@@ -37,7 +39,7 @@ func addDaemonFlags(command *cobra.Command) *logbuffer.Writer {
 			// The default action of both ends the process, and the Go runtime raises SIGPIPE for
 			// a closed standard error. Unlike signal.Ignore, this does not affect child processes.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
-			if err := sink.open(); err != nil {
+			if err := errors.Join(sink.open(), phasetrace.StartFromEnvironment()); err != nil {
 				return exitError{exitFailure, err}
 			}
 		}

@@ -1,22 +1,25 @@
 package phasetrace
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
 
-// FileVariable is the environment variable that names the file to which a controller records.
+// FileVariable is the environment variable that names the file to which a daemon records.
 const FileVariable = "HOLDFAST_PHASE_TRACE_FILE"
 
 const (
-	eventSize = int(unsafe.Sizeof(Event{}))
+	// EventSize is the number of bytes of an Event, in a file and in a response.
+	EventSize = int(unsafe.Sizeof(Event{}))
 	// headerSize keeps the count of events in a cache line of its own.
 	headerSize = 64
-	// fileSize holds 8 million events, over a minute of the profile nalora. The file is sparse.
-	fileSize = 128 << 20
+	// MaxFileSize holds 8 million events, over a minute of the profile nalora.
+	MaxFileSize = 128 << 20
 )
 
 // buffer is a memory-mapped file, so that the events of a killed process remain.
@@ -26,32 +29,61 @@ type buffer struct {
 	events []Event
 }
 
-// Start makes this process record to the file at path, after the events that it holds, until the file is full.
-func Start(path string) error {
-	opened, err := openBuffer(path, fileSize)
+// CreateFile creates an empty trace of size bytes. It writes every block, because
+// a store to a sparse file on a full file system would end the process with SIGBUS.
+func CreateFile(path string, size int) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
-		return fmt.Errorf("open the phase trace: %w", err)
+		return err
+	}
+	zeros := make([]byte, 1<<20)
+	for remaining := size; remaining > 0 && err == nil; remaining -= len(zeros) {
+		_, err = file.Write(zeros[:min(remaining, len(zeros))])
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// Start makes this process record to path, a file from CreateFile, after the events that it holds, until it is full.
+func Start(path string) error {
+	opened, err := openBuffer(path)
+	if err != nil {
+		return fmt.Errorf("open the phase trace %s: %w", path, err)
 	}
 	active.Store(opened)
 	return nil
 }
 
-func openBuffer(path string, size int) (*buffer, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+// StartFromEnvironment calls Start if FileVariable is set.
+func StartFromEnvironment() error {
+	if path := os.Getenv(FileVariable); path != "" {
+		return Start(path)
+	}
+	return nil
+}
+
+func openBuffer(path string) (*buffer, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	if err := file.Truncate(int64(size)); err != nil {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
 		return nil, err
 	}
-	data, err := syscall.Mmap(int(file.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if size <= headerSize {
+		return nil, fmt.Errorf("the file has %d bytes, expected more than %d", size, headerSize)
+	}
+	data, err := syscall.Mmap(int(file.Fd()), 0, int(size), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 	if err != nil {
 		return nil, err
 	}
 	return &buffer{
 		count:  (*atomic.Uint64)(unsafe.Pointer(&data[0])),
-		events: unsafe.Slice((*Event)(unsafe.Pointer(&data[headerSize])), (size-headerSize)/eventSize),
+		events: unsafe.Slice((*Event)(unsafe.Pointer(&data[headerSize])), (len(data)-headerSize)/EventSize),
 	}, nil
 }
 

@@ -84,13 +84,25 @@ func callAll[Response any](ctx context.Context, c *Client, path string, request 
 	return collectResults(c, func(index int, response *Response) error { return c.callFleet(ctx, index, path, request, response) })
 }
 
-// Configure deals settings.Hypervisors out to the fleets, which issue the agents' certificates.
+// AssignFleets maps each of hypervisors to the index of its fleet.
+func (c *Client) AssignFleets(hypervisors []string) map[string]int {
+	fleetIndexes := make(map[string]int, len(hypervisors))
+	for position, hypervisor := range hypervisors {
+		fleetIndexes[hypervisor] = position % len(c.fleets)
+	}
+	return fleetIndexes
+}
+
+// Configure passes each fleet its share of settings.Hypervisors. The fleets issue the agents' certificates.
 func (c *Client) Configure(ctx context.Context, settings Settings) error {
+	fleetIndexes := c.AssignFleets(settings.Hypervisors)
 	_, err := collectResults(c, func(index int, none *struct{}) error {
 		share := settings
 		share.Hypervisors = nil
-		for position := index; position < len(settings.Hypervisors); position += len(c.fleets) {
-			share.Hypervisors = append(share.Hypervisors, settings.Hypervisors[position])
+		for _, hypervisor := range settings.Hypervisors {
+			if fleetIndexes[hypervisor] == index {
+				share.Hypervisors = append(share.Hypervisors, hypervisor)
+			}
 		}
 		return c.callFleet(ctx, index, pathConfigure, share, none)
 	})
@@ -135,23 +147,32 @@ func (c *Client) InjectFault(ctx context.Context, action fault.Action, hyperviso
 	}, err
 }
 
-// MeasureClockOffsets estimates each fleet's offset from the shortest of
-// several round trips: the fleet read its clock at some time within it.
+// MeasureClockOffsets returns each fleet's offset.
 func (c *Client) MeasureClockOffsets(ctx context.Context) ([]ClockOffset, error) {
-	return collectResults(c, func(index int, best *ClockOffset) error {
-		best.Uncertainty = math.MaxInt64
-		for range clockSampleCount {
-			var remote history.Time
-			sent := history.Now()
-			if err := c.callFleet(ctx, index, pathClock, nil, &remote); err != nil {
-				return err
-			}
-			if halfRoundTrip := history.Now().Sub(sent) / 2; halfRoundTrip < best.Uncertainty {
-				*best = ClockOffset{Offset: sent.Add(halfRoundTrip).Sub(remote), Uncertainty: halfRoundTrip}
-			}
-		}
-		return nil
+	return collectResults(c, func(index int, offset *ClockOffset) (err error) {
+		*offset, err = MeasureClockOffset(func() (remote history.Time, err error) {
+			err = c.callFleet(ctx, index, pathClock, nil, &remote)
+			return remote, err
+		})
+		return err
 	})
+}
+
+// MeasureClockOffset estimates another machine's offset from the shortest of
+// several calls of readClock: the machine read its clock at some time within it.
+func MeasureClockOffset(readClock func() (history.Time, error)) (ClockOffset, error) {
+	best := ClockOffset{Uncertainty: math.MaxInt64}
+	for range clockSampleCount {
+		sent := history.Now()
+		remote, err := readClock()
+		if err != nil {
+			return best, err
+		}
+		if halfRoundTrip := history.Now().Sub(sent) / 2; halfRoundTrip < best.Uncertainty {
+			best = ClockOffset{Offset: sent.Add(halfRoundTrip).Sub(remote), Uncertainty: halfRoundTrip}
+		}
+	}
+	return best, nil
 }
 
 // Merge returns an offset whose uncertainty covers both estimates, and so any steady drift between them.

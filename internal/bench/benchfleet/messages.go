@@ -36,6 +36,8 @@ type Settings struct {
 	// ResidentBytesPerAgent of heap are faulted in beforehand. A virtual machine whose host backs its memory lazily
 	// needs 70 times as long for a first touch, and one fleet would pay that in turn for all of its hypervisors.
 	ResidentBytesPerAgent int
+	// TraceSize is the size of the fleet's phase trace in bytes, or 0 for none.
+	TraceSize int
 }
 
 // Progress sums up the agents and the processes of one fleet or of all.

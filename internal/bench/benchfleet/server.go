@@ -25,6 +25,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/link"
 	"github.com/nalora-cloud/holdfast/internal/bench/process"
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/platform/hugepage"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
@@ -103,6 +104,7 @@ func (s *server) newHandler() http.Handler {
 	handleJSON(mux, pathUndo, s.undoFault)
 	handleJSON(mux, pathSnapshots, s.listSnapshots)
 	mux.HandleFunc("POST "+pathLogs, s.writeLogs)
+	mux.HandleFunc("GET "+phasetrace.Path, phasetrace.ServeHTTP)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	return mux
@@ -141,6 +143,7 @@ func (s *server) configureHosts(settings Settings) (none struct{}, err error) {
 	if err != nil {
 		return none, err
 	}
+	s.startTrace(settings.TraceSize)
 	hosts := make(map[string]*host, len(settings.Hypervisors))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -161,6 +164,22 @@ func (s *server) configureHosts(settings Settings) (none struct{}, err error) {
 	}
 	s.hosts = hosts
 	return none, nil
+}
+
+// startTrace does nothing if size is 0. A run without phases is still valid, so a failure is only logged.
+func (s *server) startTrace(size int) {
+	if size == 0 {
+		return
+	}
+	// The other entries are named after hypervisors, whose IDs have no space.
+	path := filepath.Join(s.runtimeDirectory, "phase trace")
+	err := phasetrace.CreateFile(path, min(size, phasetrace.MaxFileSize))
+	if err == nil {
+		err = phasetrace.Start(path)
+	}
+	if err != nil {
+		slog.Warn("the fleet records no phases", "error", err)
+	}
 }
 
 func (s *server) configureHost(h *host, hypervisor string, settings Settings, authority *pki.Authority) error {

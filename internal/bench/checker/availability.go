@@ -44,7 +44,7 @@ func (c *checker) checkWaits() {
 		}
 		c.result.Coverage.Waits++
 		tally := &c.tallies[waited]
-		if arrived := history.Time(tally.arrived.Load()); tally.undelivered.Load() {
+		if arrived := max(tally.arrived, tally.arrivedUnreachable); tally.undelivered.Load() {
 			c.violations.addf(KindPrematureWait, "a wait for version %d succeeded, but an affected switch never applied it", wait.Version)
 		} else if arrived > wait.Returned.Add(c.options.ClockUncertainty+time.Microsecond) {
 			c.violations.addf(KindPrematureWait, "a wait for version %d succeeded %s before the last affected switch applied it",

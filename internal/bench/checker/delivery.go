@@ -3,7 +3,6 @@ package checker
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/bench/history"
@@ -12,38 +11,10 @@ import (
 // deliveryBound is P1's limit from acknowledgement to the last affected switch.
 const deliveryBound = 5 * time.Second
 
-// deliveryTally accumulates one transaction's Delivery over all switches.
-type deliveryTally struct {
-	arrived, arrivedApart atomic.Int64
-	fanOut                atomic.Int32
-	undelivered           atomic.Bool
-	// These are copies from the call, which would cost each delivery two more cache misses.
-	sent, returned history.Time
-	isSetup        bool
-}
-
-func (c *checker) createTallies() {
-	c.tallies = make([]deliveryTally, len(c.transactions)+1)
-	for position, index := range c.transactions {
-		tally, call := &c.tallies[position+1], &c.run.Calls[index]
-		tally.sent, tally.returned, tally.isSetup = call.Sent, call.Returned, call.Setup
-	}
-}
-
-func (t *deliveryTally) recordArrival(at history.Time, isTimedApart bool) {
-	arrived := &t.arrived
-	if isTimedApart {
-		arrived = &t.arrivedApart
-	}
-	for latest := arrived.Load(); int64(at) > latest && !arrived.CompareAndSwap(latest, int64(at)); {
-		latest = arrived.Load()
-	}
-}
-
 // checkDeliveries checks that one switch applied each transaction that affects it, in time.
 func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, expected *timeline) {
 	report := c.violations.newFirstOnlyReporter()
-	isTimedApart := slices.Contains(c.options.TimedApart, hypervisor)
+	destination := c.newDestination(hypervisor)
 	var outages []history.Outage
 	for _, state := range expected.states[1:] {
 		for len(batches) > 0 && batches[0].Version < state.version {
@@ -55,7 +26,7 @@ func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, ex
 			continue
 		}
 		tally, arrived := &c.tallies[state.step], batches[0].Time
-		tally.recordArrival(arrived, isTimedApart)
+		tally.recordArrival(arrived, destination)
 		if arrived.Add(c.options.ClockUncertainty+time.Microsecond) < tally.sent {
 			report(KindMissingEvidence, "%s applied version %d %s before it was sent: the clocks or the versions are wrong",
 				hypervisor, state.version, tally.sent.Sub(arrived))
@@ -104,11 +75,7 @@ func (c *checker) summarizeDeliveries() {
 	var fanOuts []int
 	var fanOutSum float64
 	for position, index := range c.transactions {
-		tally := &c.tallies[position+1]
-		delivery := Delivery{FanOut: int(tally.fanOut.Load()), Undelivered: tally.undelivered.Load()}
-		if !delivery.Undelivered {
-			delivery.Arrived, delivery.ArrivedApart = history.Time(tally.arrived.Load()), history.Time(tally.arrivedApart.Load())
-		}
+		delivery := c.tallies[position+1].buildDelivery()
 		c.result.Deliveries[index] = delivery
 		if !c.run.Calls[index].Setup {
 			fanOuts, fanOutSum = append(fanOuts, delivery.FanOut), fanOutSum+float64(delivery.FanOut)

@@ -20,6 +20,12 @@ type Options struct {
 	ClockUncertainty time.Duration
 	// TimedApart lists the hypervisors that count for Delivery.ArrivedApart instead of Arrived.
 	TimedApart []string
+	// Unreachable lists the times in which agents were stopped or cut off. A call that is
+	// on its way to one of them at such a time counts for Delivery.ArrivedUnreachable instead of Arrived.
+	Unreachable []history.Outage
+	// FleetCount, if positive, enables Delivery.Spread. FleetIndexes then maps each hypervisor to its fleet.
+	FleetCount   int
+	FleetIndexes map[string]int
 	// Logger, if set, receives the progress of a long check.
 	Logger *slog.Logger
 	// OnDeliveries, if set, receives Result.Deliveries before the checks that they do not depend on have finished.
@@ -83,8 +89,10 @@ type Delivery struct {
 	// Arrived is when the last of those that have an agent applied it. It is 0
 	// if there are none, if the call was not acknowledged, or if it is Undelivered.
 	Arrived history.Time
-	// ArrivedApart is the same for Options.TimedApart.
-	ArrivedApart history.Time
+	// ArrivedApart is the same for Options.TimedApart, and ArrivedUnreachable for Options.Unreachable.
+	ArrivedApart, ArrivedUnreachable history.Time
+	// Spread is nil if Arrived is 0, for a call of the setup, and without Options.FleetCount.
+	Spread *Spread
 	// Undelivered says that an affected switch never applied the call.
 	Undelivered bool
 }

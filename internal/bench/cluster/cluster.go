@@ -50,6 +50,8 @@ type Options struct {
 	Disk           DiskOptions
 	// Launcher runs the commands. Default: process.System.
 	Launcher process.Launcher
+	// TraceSize is the size of each controller's phase trace in bytes, or 0 for none.
+	TraceSize int
 	// OnReserved, if set, is called once no other launcher can be using
 	// Directory, before any controller starts.
 	OnReserved func()
@@ -130,6 +132,11 @@ func (c *Cluster) prepareControllers(ctx context.Context, options Options) (err 
 		if options.Underlay != nil {
 			controller.Host = options.Underlay[index]
 			controller.preparations = append(controller.preparations, controller.Host.Namespace.MoveThread)
+		}
+		if options.TraceSize > 0 {
+			if err := controller.enableTrace(options.TraceSize); err != nil {
+				return err
+			}
 		}
 		controller.configureDisk(options.Disk, options.InterceptSyncs)
 		c.Controllers = append(c.Controllers, controller)

@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
 	"github.com/nalora-cloud/holdfast/internal/bench/underlay"
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore/logstoretest"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
 // stopTimeout bounds a graceful stop, which hands over leadership and agents.
@@ -33,6 +34,7 @@ type Controller struct {
 	Host *underlay.Host
 
 	launcher     process.Launcher
+	environment  []string
 	preparations []func() error
 	syncDelay    process.SyncDelay
 	disk         simulatedDisk
@@ -52,11 +54,22 @@ func (c *Controller) Start() error {
 	if err := c.disk.beginObservation(c.DataDirectory); err != nil {
 		return err
 	}
-	started, err := c.launcher.Start(c.preparations, c.Command, c.LogFile)
+	started, err := c.launcher.Start(c.preparations, c.Command, c.LogFile, c.environment...)
 	if err != nil {
 		return err
 	}
 	c.process, c.expectExit = started, false
+	return nil
+}
+
+// enableTrace makes the controller record its phases to a new file of size bytes, from its next start.
+// The file is beside the runtime directory, so that it survives a simulated reboot.
+func (c *Controller) enableTrace(size int) error {
+	path := c.RuntimeDirectory + ".phases"
+	if err := phasetrace.CreateFile(path, size); err != nil {
+		return fmt.Errorf("create the phase trace of %s: %w", c.Name, err)
+	}
+	c.environment = append(c.environment, phasetrace.FileVariable+"="+path)
 	return nil
 }
 

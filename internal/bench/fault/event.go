@@ -54,6 +54,9 @@ func (a Action) TargetsAgents() bool {
 	return a == RestartAgent || a == PartitionAgents || a == RestrictAgents || a == ColdStart
 }
 
+// DisconnectsAgents reports whether the agents of the action are stopped, or reach no controller.
+func (a Action) DisconnectsAgents() bool { return a.TargetsAgents() && a != RestrictAgents }
+
 // IsCrash reports whether the action ends the process, so that connections to it are refused.
 func (a Action) IsCrash() bool {
 	return slices.Contains([]Action{Kill, Stop, Reboot, WipeDisk, CorruptDisk, RestoreOldDisk}, a)

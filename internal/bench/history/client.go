@@ -46,6 +46,8 @@ type Call struct {
 	// FeatureVersion, unless it is 0, makes the call a raise to that version instead of a transaction.
 	FeatureVersion uint32
 	Operations     []*holdfastv1.Operation
+	// RequestKey is phasetrace.HashName of the last request ID.
+	RequestKey uint32
 	// Setup marks a call that builds the initial intent. It has no latency and no deadline.
 	Setup bool
 	// Scheduled is when the workload was to send the call, Sent when its first

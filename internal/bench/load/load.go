@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/bench/history"
 	"github.com/nalora-cloud/holdfast/internal/bench/workload"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
 const (
@@ -27,6 +28,8 @@ const (
 	// not become a load of its own.
 	maxRetriesInFlight = 256
 	retryInterval      = 50 * time.Millisecond
+	// maxSleepDuration is above the error of the runtime's timers. Generator.Sleep cannot be interrupted.
+	maxSleepDuration = 2 * time.Millisecond
 )
 
 // Applier is the part of client.Client that the load needs.
@@ -39,6 +42,8 @@ type Generator struct {
 	// ConflictTimeout is how long a transaction that fails a precondition is sent
 	// again. It may depend on one with another ordering key that a fault has delayed.
 	ConflictTimeout time.Duration
+	// Sleep waits for the last milliseconds before a change is due. Default: time.Sleep.
+	Sleep func(time.Duration)
 
 	applier       Applier
 	attemptSlots  chan struct{}
@@ -49,7 +54,7 @@ type Generator struct {
 
 // NewGenerator returns a generator that sends through applier.
 func NewGenerator(applier Applier) *Generator {
-	return &Generator{applier: applier, attemptSlots: make(chan struct{}, maxAttemptsInFlight), retrySlots: make(chan struct{}, maxRetriesInFlight)}
+	return &Generator{Sleep: time.Sleep, applier: applier, attemptSlots: make(chan struct{}, maxAttemptsInFlight), retrySlots: make(chan struct{}, maxRetriesInFlight)}
 }
 
 // GetCounts returns how many transactions have become due, and how many of those have returned.
@@ -101,21 +106,10 @@ func (g *Generator) Run(ctx context.Context, schedule Schedule, start history.Ti
 	returned := make(map[string]chan struct{})
 	senders := newWorkerPool()
 	defer senders.close()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for index, change := range changes {
 		scheduled := start.Add(change.At)
-		if delay := scheduled.Sub(history.Now()); delay > 0 {
-			timer.Reset(delay)
-			select {
-			case <-timer.C:
-			case <-stop:
-				if history.Now() < scheduled {
-					return calls[:index]
-				}
-			case <-ctx.Done():
-				return calls[:index]
-			}
+		if !g.waitUntilDue(ctx, scheduled, stop) {
+			return calls[:index]
 		}
 		call := &calls[index]
 		call.Scheduled = scheduled
@@ -135,6 +129,30 @@ func (g *Generator) Run(ctx context.Context, schedule Schedule, start history.Ti
 	return calls
 }
 
+// waitUntilDue returns false if stop is closed or ctx ends before scheduled.
+func (g *Generator) waitUntilDue(ctx context.Context, scheduled history.Time, stop <-chan struct{}) bool {
+	if delay := scheduled.Sub(history.Now()) - maxSleepDuration; delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-stop:
+		case <-ctx.Done():
+		}
+	}
+	delay := scheduled.Sub(history.Now())
+	if delay <= 0 {
+		return true
+	}
+	select {
+	case <-stop:
+		return false
+	case <-ctx.Done():
+		return false
+	default:
+		g.Sleep(delay)
+		return true
+	}
+}
+
 // sendCall sends a transaction until it is acknowledged or rejected, or ctx ends. It returns the code of a rejection.
 func (g *Generator) sendCall(ctx context.Context, call *history.Call) connect.Code {
 	defer g.resolvedCount.Add(1)
@@ -151,7 +169,7 @@ func (g *Generator) sendCall(ctx context.Context, call *history.Call) connect.Co
 func (g *Generator) sendRequest(ctx context.Context, call *history.Call) error {
 	g.attemptSlots <- struct{}{}
 	request := client.NewApplyRequest(call.Operations...)
-	call.Sent = history.Now()
+	call.RequestKey, call.Sent = phasetrace.HashName(request.RequestId), history.Now()
 	isResolved, err := g.sendAttempt(ctx, request, call)
 	<-g.attemptSlots
 	if isResolved {

@@ -20,7 +20,7 @@ func (t *Timeline) measureConvergence(ended fault.Event) time.Duration {
 		nextStart = t.Events[next].Start
 	}
 	var convergence time.Duration
-	for _, change := range t.Changes {
+	for _, change := range slices.Concat(t.Changes, t.UnreachableChanges) {
 		if change.Latency > convergenceLag && change.Scheduled.Add(convergenceLag).Before(nextStart) {
 			convergence = max(convergence, change.Scheduled.Add(change.Latency).Sub(end))
 		}

@@ -14,6 +14,8 @@ type Report struct {
 	LatencySeries []SeriesPoint `json:"latency_series"`
 	Faults        []Fault       `json:"faults"`
 	Controllers   []Controller  `json:"controllers"`
+	// PhasesMs is nil if the controllers and the fleets recorded no phases.
+	PhasesMs *Phases `json:"phases_ms,omitempty"`
 
 	Profile  string `json:"profile"`
 	Scenario string `json:"scenario"`
@@ -85,6 +87,7 @@ type Report struct {
 	AcknowledgementMs    Distribution `json:"acknowledgement_ms"`
 	BulkLatencyMs        Distribution `json:"bulk_latency_ms,omitzero"`
 	OpenVSwitchLatencyMs Windows      `json:"open_vswitch_latency_ms,omitzero"`
+	UnreachableLatencyMs Windows      `json:"unreachable_latency_ms,omitzero"`
 	WideLatencyMs        Windows      `json:"wide_latency_ms"`
 	LatencyMs            Windows      `json:"latency_ms"`
 	FaultSummary         FaultSummary `json:"fault_summary,omitzero"`

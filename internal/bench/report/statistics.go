@@ -11,16 +11,38 @@ func ToMilliseconds(duration time.Duration) float64 {
 	return float64(duration.Round(time.Microsecond).Microseconds()) / 1000
 }
 
-// NewDistribution sorts durations and returns their nearest-rank percentiles.
-func NewDistribution(durations []time.Duration) Distribution {
+func roundToThousandths(value float64) float64 { return math.Round(value*1000) / 1000 }
+
+// Percentiles is a Distribution with the 90th percentile.
+type Percentiles struct {
+	Distribution
+	P90 float64 `json:"p90"`
+}
+
+// newPercentiles sorts durations and returns their nearest-rank percentiles.
+func newPercentiles(durations []time.Duration) Percentiles {
 	if len(durations) == 0 {
-		return Distribution{}
+		return Percentiles{}
 	}
 	slices.Sort(durations)
 	getPercentile := func(percent int) float64 {
 		return ToMilliseconds(durations[(len(durations)*percent+99)/100-1])
 	}
-	return Distribution{Count: len(durations), P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+	return Percentiles{Distribution{Count: len(durations), P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}, getPercentile(90)}
+}
+
+// NewDistribution sorts durations and returns their nearest-rank percentiles.
+func NewDistribution(durations []time.Duration) Distribution {
+	return newPercentiles(durations).Distribution
+}
+
+// computeMean returns the mean of durations, which must not be empty, in milliseconds.
+func computeMean(durations []time.Duration) float64 {
+	var sum time.Duration
+	for _, duration := range durations {
+		sum += duration
+	}
+	return ToMilliseconds(sum / time.Duration(len(durations)))
 }
 
 // newSpread ignores the faults for which getValue returns 0: the figure does not apply to them.
@@ -36,5 +58,5 @@ func newSpread(faults []Fault, getValue func(Fault) float64) Spread {
 	}
 	slices.Sort(values)
 	median := (values[(len(values)-1)/2] + values[len(values)/2]) / 2
-	return Spread{Median: math.Round(median*1000) / 1000, Worst: values[len(values)-1]}
+	return Spread{Median: roundToThousandths(median), Worst: values[len(values)-1]}
 }

@@ -11,6 +11,11 @@ import (
 
 const mebibyte = 1 << 20
 
+type latencyRow struct {
+	name string
+	Distribution
+}
+
 // WriteTable writes the report for people.
 func (r *Report) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
@@ -68,18 +73,19 @@ func (r *Report) WriteTable(output io.Writer) error {
 		printLine("Clocks\twithin %.2f ms", r.ClockUncertaintyMs)
 	}
 
+	if r.PhasesMs != nil {
+		r.PhasesMs.writeTable(printLine)
+	}
 	if r.LatencyMs.All.Count > 0 {
 		printLine("\nLatency to the last switch (ms)\tchanges\tp50\tp99\tmax")
 	}
-	for _, row := range []struct {
-		name string
-		Distribution
-	}{
+	for _, row := range []latencyRow{
 		{"steady", r.LatencyMs.Steady}, {"fault", r.LatencyMs.Fault}, {"recovery", r.LatencyMs.Recovery},
 		{"steady, fan-out > 1,000", r.WideLatencyMs.Steady}, {"fault, fan-out > 1,000", r.WideLatencyMs.Fault},
 		{"recovery, fan-out > 1,000", r.WideLatencyMs.Recovery}, {"bulk changes", r.BulkLatencyMs},
 		{"steady, on Open vSwitch", r.OpenVSwitchLatencyMs.Steady}, {"fault, on Open vSwitch", r.OpenVSwitchLatencyMs.Fault},
 		{"recovery, on Open vSwitch", r.OpenVSwitchLatencyMs.Recovery},
+		{"all, to switches that were unreachable", r.UnreachableLatencyMs.All},
 		{"all, to the acknowledgement only", r.AcknowledgementMs},
 	} {
 		if row.Count > 0 {
@@ -110,6 +116,32 @@ func (r *Report) WriteTable(output io.Writer) error {
 		printLine("Warning: %s", warning)
 	}
 	return table.Flush()
+}
+
+func (p *Phases) writeTable(printLine func(string, ...any)) {
+	p.Steady.writeTable(printLine, "steady")
+	p.Fault.writeTable(printLine, "fault")
+	// The JSON report has the later ones.
+	for _, takeover := range p.Takeovers[:min(len(p.Takeovers), 1)] {
+		printLine("\nTakeover at %.0f (ms after the fault)\tcount\tp50\tp90\tlast", takeover.AtMs)
+		for _, milestone := range takeover.Milestones {
+			printLine("  %s\t%d\t%.1f\t%.1f\t%.1f", milestone.Name, milestone.Count, milestone.P50, milestone.P90, milestone.Max)
+		}
+	}
+}
+
+func (t *PhaseTable) writeTable(printLine func(string, ...any), window string) {
+	if t.Total.Count == 0 {
+		return
+	}
+	printLine("\nPhases of %d changes, %s (ms)\tp50\tp90\tp99\tmax\tmean of the slowest 1%%", t.Total.Count, window)
+	for _, row := range append(slices.Clip(t.Phases), t.Total) {
+		printLine("  %s\t%.2f\t%.2f\t%.2f\t%.1f\t%.2f", row.Name, row.P50, row.P90, row.P99, row.Max, row.SlowMean)
+	}
+	printLine("  %s", t.Slowest.formatCauses())
+	if t.Wide.All.Count > 0 {
+		printLine("  the median change with a fan-out > 1,000 reached half of its switches after %.1f, 90%% after %.1f and all after %.1f", t.Wide.Half.P50, t.Wide.Most.P50, t.Wide.All.P50)
+	}
 }
 
 func (f Fault) formatLabel() string {

@@ -36,8 +36,12 @@ type Timeline struct {
 	Elections []time.Time
 	// OpenVSwitchChanges end at the last real Open vSwitch, and Changes at the last other switch.
 	OpenVSwitchChanges []Change
+	// UnreachableChanges end at the last switch whose agent was stopped or cut off meanwhile. Changes leave those switches out.
+	UnreachableChanges []Change
 	// Stalls are too short and too many to have windows. Only that of a controller explains a failover.
 	Stalls []fault.Event
+
+	windows *windowIntervals
 }
 
 // Change is one latency sample.
@@ -66,19 +70,15 @@ func (s Snapshot) isMove() bool { return !s.isFirst() && s.PreviousMaster != s.M
 
 // AddTimeline sets the latency and failover figures.
 func (r *Report) AddTimeline(t *Timeline) {
-	var faultWindows, recoveryWindows []fault.Interval
 	r.Faults = []Fault{}
 	for _, events := range groupEvents(t.Events) {
-		faultWindows = append(faultWindows, getFaultWindow(events[0]))
-		described, windows := t.describeFault(events)
-		recoveryWindows = append(recoveryWindows, windows...)
+		described := t.describeFault(events)
 		r.ConvergenceMs = max(r.ConvergenceMs, described.ConvergenceMs)
 		r.Faults = append(r.Faults, described)
 		r.ResyncMsMax = max(r.ResyncMsMax, described.ResyncMs)
 	}
-	r.LatencyMs = splitWindows(t.Changes, faultWindows, recoveryWindows, -1)
-	r.OpenVSwitchLatencyMs = splitWindows(t.OpenVSwitchChanges, faultWindows, recoveryWindows, -1)
-	r.WideLatencyMs = splitWindows(t.Changes, faultWindows, recoveryWindows, wideFanOut)
+	r.LatencyMs, r.OpenVSwitchLatencyMs, r.UnreachableLatencyMs = t.SplitWindows(t.Changes), t.SplitWindows(t.OpenVSwitchChanges), t.SplitWindows(t.UnreachableChanges)
+	r.WideLatencyMs = t.SplitWindows(slices.DeleteFunc(slices.Clone(t.Changes), func(change Change) bool { return change.FanOut <= wideFanOut }))
 	r.LatencySeries = t.buildSeries()
 	r.FaultSummary = FaultSummary{
 		Count:                           len(r.Faults),
@@ -172,7 +172,8 @@ func (t *Timeline) selectDepartures(event fault.Event) []Snapshot {
 	})
 }
 
-func (t *Timeline) describeFault(events []fault.Event) (described Fault, recoveryWindows []fault.Interval) {
+func (t *Timeline) describeFault(events []fault.Event) (described Fault) {
+	var recoveryWindows []fault.Interval
 	first := events[0]
 	described = Fault{Action: first.Action, AtMs: ToMilliseconds(first.Start.Sub(t.Load.Start))}
 	last := slices.MaxFunc(events, func(a, b fault.Event) int { return a.End.Compare(b.End) })
@@ -211,7 +212,7 @@ func (t *Timeline) describeFault(events []fault.Event) (described Fault, recover
 		return c.Scheduled.Add(c.Latency).After(first.Start) &&
 			slices.ContainsFunc(recoveryWindows, func(recovery fault.Interval) bool { return c.Scheduled.Before(recovery.End) })
 	}).Max
-	return described, recoveryWindows
+	return described
 }
 
 func isInAny(intervals []fault.Interval, instant time.Time) bool {
@@ -226,26 +227,6 @@ func (t *Timeline) summarizeChanges(accept func(Change) bool) Distribution {
 		}
 	}
 	return NewDistribution(latencies)
-}
-
-// splitWindows covers the changes whose fan-out is above fanOutLimit. A fault window takes precedence over a recovery window.
-func splitWindows(changes []Change, faultWindows, recoveryWindows []fault.Interval, fanOutLimit int) Windows {
-	var steady, faulty, recovery []time.Duration
-	for _, change := range changes {
-		switch {
-		case change.FanOut <= fanOutLimit:
-		case isInAny(faultWindows, change.Scheduled):
-			faulty = append(faulty, change.Latency)
-		case isInAny(recoveryWindows, change.Scheduled):
-			recovery = append(recovery, change.Latency)
-		default:
-			steady = append(steady, change.Latency)
-		}
-	}
-	return Windows{
-		Steady: NewDistribution(steady), Fault: NewDistribution(faulty), Recovery: NewDistribution(recovery),
-		All: NewDistribution(slices.Concat(steady, faulty, recovery)),
-	}
 }
 
 func (t *Timeline) buildSeries() []SeriesPoint {

@@ -23,7 +23,7 @@ func (r *run) listOpenVSwitchHypervisors() []string {
 
 // prepareAgents returns when the cold start is over and the cluster is at rest. It holds back the scenario's late agents.
 func (r *run) prepareAgents(ctx context.Context) (err error) {
-	settings := benchfleet.Settings{Hypervisors: r.hypervisors, OpenVSwitch: r.listOpenVSwitchHypervisors(), Tuning: r.AgentTuning, Baseline: r.Baseline}
+	settings := benchfleet.Settings{Hypervisors: r.hypervisors, OpenVSwitch: r.listOpenVSwitchHypervisors(), Tuning: r.AgentTuning, Baseline: r.Baseline, TraceSize: r.traceSize}
 	if r.Replay == nil {
 		// Both factors are below every profile's measured ones, so the fleets' peak memory is unaffected.
 		const minBytesPerFlow, maxFlowCount = 80, 30_000

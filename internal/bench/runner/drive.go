@@ -17,6 +17,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/report"
 	"github.com/nalora-cloud/holdfast/internal/bench/scenario"
 	"github.com/nalora-cloud/holdfast/internal/bench/workload"
+	"github.com/nalora-cloud/holdfast/internal/platform/precisetimer"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -69,6 +70,12 @@ func (r *run) driveLoad(ctx context.Context) error {
 	defer stopLoad()
 	sampler := waitSampler{pool, make(chan uint64)}
 	generator := load.NewGenerator(sampler)
+	timer, err := precisetimer.New()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
+	generator.Sleep = timer.Sleep
 	if r.Replay != nil {
 		generator.ConflictTimeout = replayConflictTimeout
 	}

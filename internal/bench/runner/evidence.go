@@ -2,7 +2,6 @@ package runner
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -61,6 +60,7 @@ func (r *run) collectEvidence(ctx context.Context) error {
 	if err := waitUntil(ctx, listTimeout, "the final intent", r.listResources); err != nil {
 		r.addWarning(err.Error())
 	}
+	r.fetchTraces(ctx)
 	for _, pooled := range r.loadClients.clients {
 		statistics := pooled.GetStatistics()
 		r.report.ClientRetries += statistics.Retries
@@ -100,9 +100,7 @@ func (r *run) addFaultsToEvidence() {
 	}
 	for _, event := range r.events {
 		if len(event.Hypervisors) > 0 {
-			r.evidence.Outages = append(r.evidence.Outages, history.Outage{
-				Start: r.toRecordTime(event.Start), End: r.toRecordTime(event.Available), Hypervisors: event.Hypervisors,
-			})
+			r.evidence.Outages = append(r.evidence.Outages, r.newAgentOutage(event))
 		}
 	}
 	for _, loss := range fault.FindCertainMajorityLoss(r.events, voterCount) {
@@ -123,6 +121,10 @@ func (r *run) addFaultsToEvidence() {
 	}
 }
 
+func (r *run) newAgentOutage(event fault.Event) history.Outage {
+	return history.Outage{Start: r.toRecordTime(event.Start), End: r.toRecordTime(event.Available), Hypervisors: event.Hypervisors}
+}
+
 // startCheck lets the checker model the calls while the rest of the evidence is transferred.
 func (r *run) startCheck() {
 	var clockUncertainty time.Duration
@@ -131,8 +133,15 @@ func (r *run) startCheck() {
 	}
 	r.report.ClockUncertaintyMs = report.ToMilliseconds(clockUncertainty)
 	r.evidence.Hypervisors = r.hypervisors
+	var unreachable []history.Outage
+	for _, event := range r.events {
+		if event.Action.DisconnectsAgents() {
+			unreachable = append(unreachable, r.newAgentOutage(event))
+		}
+	}
 	r.finishCheck = checker.Start(&r.evidence, checker.Options{
 		Seed: r.Seed, ClockUncertainty: clockUncertainty, TimedApart: r.listOpenVSwitchHypervisors(),
+		Unreachable: unreachable, FleetCount: len(r.topology.Fleets), FleetIndexes: r.fleets.AssignFleets(r.hypervisors),
 		Logger: r.Logger, OnDeliveries: r.measureLatencies,
 	})
 }
@@ -159,95 +168,4 @@ func (r *run) checkEvidence() {
 	if err != nil && !r.Scenario.Idle {
 		r.addWarning(err.Error())
 	}
-}
-
-// measureLatencies sets the report's latency and failover figures, and logs the main ones, because a large check takes longer.
-func (r *run) measureLatencies(deliveries []checker.Delivery) {
-	result := &r.report
-	result.AddTimeline(&report.Timeline{
-		Load: r.loadInterval, VoterCount: r.topology.GetVoterCount(), Events: r.events, Stalls: r.stalls, Elections: r.monitor.GetElections(),
-		Changes: r.measureChanges(deliveries), OpenVSwitchChanges: r.measureOpenVSwitchChanges(deliveries), Snapshots: r.measureSnapshots(),
-	})
-	format := func(d report.Distribution) string { return fmt.Sprintf("%g/%g/%g", d.P50, d.P99, d.Max) }
-	r.Logger.Info("latency in ms as p50/p99/max; the check continues",
-		"steady", format(result.LatencyMs.Steady), "fault", format(result.LatencyMs.Fault), "recovery", format(result.LatencyMs.Recovery),
-		"acknowledgement", format(result.AcknowledgementMs), "convergence", result.ConvergenceMs, "false_failovers", result.FalseFailovers)
-}
-
-// measureChanges sets the report's figures of the calls, and returns the latency samples.
-func (r *run) measureChanges(deliveries []checker.Delivery) (changes []report.Change) {
-	var commitTimes []time.Time
-	var sendDelays, acknowledgements, bulkLatencies []time.Duration
-	start := r.toRecordTime(r.loadInterval.Start)
-	lastReturn := start
-	for index, call := range r.evidence.Calls[r.setupCount:] {
-		delivery := deliveries[r.setupCount+index]
-		sendDelays = append(sendDelays, call.Sent.Sub(call.Scheduled))
-		if call.Outcome == history.Acknowledged {
-			acknowledgements = append(acknowledgements, call.Returned.Sub(call.Scheduled))
-			lastReturn = max(lastReturn, call.Returned)
-			commitTimes = append(commitTimes, r.fromRecordTime(call.Returned))
-		}
-		finished := delivery.Arrived
-		switch {
-		case delivery.Undelivered || call.Outcome == history.Unknown:
-			finished = r.collectionStart // A violation, and a sample of at least this length.
-		case delivery.FanOut == 0:
-			finished = call.Returned
-		case finished == 0:
-			continue // No affected hypervisor has an agent.
-		}
-		latency := finished.Sub(call.Scheduled)
-		if r.workload.Changes[index].Bulk {
-			bulkLatencies = append(bulkLatencies, latency)
-		} else {
-			changes = append(changes, report.Change{Scheduled: r.fromRecordTime(call.Scheduled), Latency: latency, Acknowledgement: call.Returned.Sub(call.Scheduled), FanOut: delivery.FanOut})
-		}
-	}
-	result := &r.report
-	result.SendDelayMs, result.AcknowledgementMs = report.NewDistribution(sendDelays), report.NewDistribution(acknowledgements)
-	if len(sendDelays) > 0 {
-		result.LongestCommitGapMs = report.ToMilliseconds(report.FindLongestGap(commitTimes, fault.Interval{
-			Start: r.loadInterval.Start, End: r.fromRecordTime(r.evidence.Calls[len(r.evidence.Calls)-1].Scheduled),
-		}))
-	}
-	result.BulkLatencyMs = report.NewDistribution(bulkLatencies)
-	result.DurationMs = report.ToMilliseconds(r.loadInterval.End.Sub(r.loadInterval.Start))
-	result.ChangesAcknowledged = len(acknowledgements)
-	if result.ChangesAcknowledged > 0 {
-		result.ChangesPerSecond = roundToHundredths(float64(result.ChangesAcknowledged) / lastReturn.Sub(start).Seconds())
-	}
-	return changes
-}
-
-// measureOpenVSwitchChanges returns the latency samples of the changes that affect a real Open vSwitch.
-func (r *run) measureOpenVSwitchChanges(deliveries []checker.Delivery) (changes []report.Change) {
-	for index, call := range r.evidence.Calls[r.setupCount:] {
-		if delivery := deliveries[r.setupCount+index]; delivery.ArrivedApart != 0 && !r.workload.Changes[index].Bulk {
-			changes = append(changes, report.Change{Scheduled: r.fromRecordTime(call.Scheduled), Latency: delivery.ArrivedApart.Sub(call.Scheduled), FanOut: delivery.FanOut})
-		}
-	}
-	return changes
-}
-
-// measureSnapshots also sets the cold start time, from each switch's first snapshot.
-func (r *run) measureSnapshots() (snapshots []report.Snapshot) {
-	for _, snapshot := range r.snapshots {
-		sweptAt := r.fromRecordTime(snapshot.SweptAt)
-		if snapshot.PreviousMaster == "" {
-			start := r.agentsStart
-			if r.lateAgentsStart.After(start) && sweptAt.After(r.lateAgentsStart) {
-				start = r.lateAgentsStart
-			}
-			r.report.ColdStartMs = max(r.report.ColdStartMs, report.ToMilliseconds(sweptAt.Sub(start)))
-		}
-		preference := r.preferences[snapshot.Hypervisor]
-		snapshots = append(snapshots, report.Snapshot{
-			Hypervisor: snapshot.Hypervisor, SweptAt: sweptAt, PreviousMaster: snapshot.PreviousMaster, Master: snapshot.Master,
-			Upgrade: slices.Index(preference, snapshot.Master) < slices.Index(preference, snapshot.PreviousMaster),
-			Reason:  snapshot.Reason, Abandoned: snapshot.Abandoned, EntryCount: snapshot.EntryCount, ByteCount: snapshot.ByteCount,
-		})
-	}
-	slices.SortFunc(snapshots, func(a, b report.Snapshot) int { return a.SweptAt.Compare(b.SweptAt) })
-	return snapshots
 }

@@ -24,6 +24,10 @@ const agentsPerFleet = 1000
 
 const fleetStopTimeout = 30 * time.Second
 
+func (r *run) getLocalFleetCount() int {
+	return cmp.Or(r.Local.FleetCount, (len(r.hypervisors)+agentsPerFleet-1)/agentsPerFleet)
+}
+
 // createDirectory sets Local.Directory if it is empty.
 func (r *run) createDirectory() (cleanUp func(failed bool), err error) {
 	if r.Local.Directory != "" {
@@ -60,9 +64,10 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 	options := cluster.Options{
 		Directory: r.Local.Directory, RuntimeDirectory: runtimeDirectory, Binary: r.Local.Binary,
 		VoterCount: r.Local.VoterCount, NonVoterCount: r.Local.NonVoterCount,
-		BenchmarkFleetCount: cmp.Or(r.Local.FleetCount, (len(r.hypervisors)+agentsPerFleet-1)/agentsPerFleet),
+		BenchmarkFleetCount: r.getLocalFleetCount(),
 		ControllerArguments: r.Local.ControllerArguments,
 		ProxyPeers:          r.Scenario.NeedsProxies || r.Local.RoundTrip > 0,
+		TraceSize:           r.traceSize,
 		InterceptSyncs:      r.Scenario.NeedsSyncDelay || r.Local.SyncDelay > 0,
 	}
 	options.Disk.LosesUnsyncedWrites = r.Scenario.LosesUnsyncedWrites

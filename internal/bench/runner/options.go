@@ -48,6 +48,8 @@ type Options struct {
 
 	AgentTuning    agent.Tuning
 	DisableHedging bool
+	// DisablePhases leaves out the traces from which the report's phases come.
+	DisablePhases bool
 	// Baseline, if set, names a variant of package baseline for the agents.
 	Baseline string
 	Hooks    Hooks

@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/fault"
 	"github.com/nalora-cloud/holdfast/internal/bench/history"
 	"github.com/nalora-cloud/holdfast/internal/bench/monitor"
+	"github.com/nalora-cloud/holdfast/internal/bench/phase"
 	"github.com/nalora-cloud/holdfast/internal/bench/process"
 	"github.com/nalora-cloud/holdfast/internal/bench/report"
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
@@ -29,6 +30,9 @@ type run struct {
 	hypervisors []string
 	// preferences maps each of hypervisors to the controllers' names, its first choice first.
 	preferences map[string][]string
+
+	// traceSize is the size of each process's phase trace in bytes, or 0 for none.
+	traceSize int
 
 	// cluster and fleetProcesses are nil with Options.Topology.
 	cluster        *cluster.Cluster
@@ -55,6 +59,7 @@ type run struct {
 	evidence                     history.Run
 	setupCount                   int // The number of setup calls that precede the changes in evidence.Calls.
 	snapshots                    []benchfleet.Snapshot
+	traces                       []phase.Process
 	report                       report.Report
 
 	// collectionStart is the last time at which a change that the evidence lacks was certainly undelivered.
@@ -76,6 +81,7 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	if err := r.prepareWorkload(); err != nil {
 		return nil, err
 	}
+	r.traceSize = r.selectTraceSize()
 	if r.Topology != nil {
 		r.topology = r.Topology
 		err = r.gatherEvidence(ctx)

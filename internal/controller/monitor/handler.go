@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
 // statusCacheDuration bounds the cost of the status page, however many browsers show it.
@@ -44,6 +45,7 @@ func NewHandler(config Config) http.Handler {
 	mux.Handle("GET /metrics", limitRequests(promhttp.HandlerFor(config.Metrics.registry, promhttp.HandlerOpts{}), 8, 100))
 	mux.Handle("GET /healthz", newCheckHandler(config.CheckHealth))
 	mux.Handle("GET /readyz", newCheckHandler(config.CheckReady))
+	mux.Handle("GET "+phasetrace.Path, limitRequests(http.HandlerFunc(phasetrace.ServeHTTP), 2, 100))
 	// A profile can stop the world, or force a collection.
 	mux.Handle("GET /debug/pprof/", limitRequests(http.HandlerFunc(pprof.Index), 2, 2))
 	mux.Handle("GET /debug/pprof/profile", limitRequests(http.HandlerFunc(pprof.Profile), 2, 2))
