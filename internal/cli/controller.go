@@ -121,11 +121,11 @@ func addTuningFlags(flags *pflag.FlagSet, config *controller.Config) {
 	flags.BoolVar(&config.ResumeOnReceipts, "resume-on-receipts", false,
 		"after a power cut, let most agents' receipts stand in for an absent voter; two disks that were restored from copies can then lose acknowledged changes")
 	flags.DurationVar(&config.Tuning.HoldDown, "hold-down", session.DefaultHoldDown, "how long the controller must be current before its agents return")
-	flags.IntVar(&config.Tuning.MessageRate, "message-rate", session.DefaultMessageRate, "`number` of deltas per second above which changes are coalesced")
+	flags.IntVar(&config.Tuning.MessageRate, "message-rate", session.DefaultMessageRate, "`number` of deltas per second above which one tenant's changes are coalesced")
 	flags.BoolVar(&config.DisableFastElection, "disable-fast-election", false, "for measurements: replace a lost leader only after Raft's election timeout")
 	flags.BoolVar(&config.Tuning.DisableAcquireBatching, "disable-acquire-batching", false, "for measurements: commit each agent's epoch as its own log entry")
 	flags.BoolVar(&config.Tuning.DisableDatagrams, "disable-datagrams", false, "send deltas only over TCP, and open no UDP port")
-	flags.BoolVar(&config.Tuning.DisableCoalescing, "disable-coalescing", false, "for measurements: send each change at once")
+	flags.BoolVar(&config.Tuning.DisableCoalescing, "disable-coalescing", false, "for measurements: never coalesce a tenant's changes")
 	hideFlags(flags, "disable-fast-election", "disable-acquire-batching", "disable-coalescing")
 }
 

@@ -10,6 +10,10 @@ import (
 // slow agents do not raise it. A switch's delay is that at its last report, which comes once a second. It takes no lock.
 func (srv *Server) GetBacklogAge() time.Duration { return time.Duration(srv.sender.backlogAge.Load()) }
 
+// GetSendDelay returns how long the oldest unsent delta had waited for the link or the CPU, at most 10 ms ago.
+// It excludes the interval in which a heavy tenant's changes are collected. It takes no lock.
+func (srv *Server) GetSendDelay() time.Duration { return time.Duration(srv.sender.sendDelay.Load()) }
+
 // lagState dates a session's backlog. Server.mutex guards it.
 type lagState struct {
 	// transferStart is when the current large delta was first queued, and is zero during a snapshot.

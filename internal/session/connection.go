@@ -19,7 +19,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/view"
-	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // agentTimeout limits a handshake, the time between two frames of an agent, and a blocked write.
@@ -57,19 +56,22 @@ type connection struct {
 	lastFrame atomic.Pointer[time.Time]
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
-	// These fields belong to the sender. roundNumber is that of the last output,
-	// and lossProbeTime identifies the valid entry of sender.lossProbes.
-	lossProbeTime time.Time
-	roundNumber   uint64
-	standby       standbyState
+	standby      standbyState
 
 	// Server.mutex guards the following fields.
 	state       state
 	subscriber  *view.Subscriber
 	sentVersion uint64
-	// scheduledTime identifies the valid entry of sender.scheduled, and is zero without one.
+	// changedVersion is the last version for which the connection was in sender.changed.
+	changedVersion uint64
+	// job is nil unless the connection is in sender.changes, which it has been since scheduledTime.
+	job           *job
 	scheduledTime time.Time
 	isUrgent      bool // The connection is in sender.urgent.
+	// isWriting means that a round has an output for the connection, and isSkipped that another has been due meanwhile.
+	isWriting, isSkipped bool
+	// lossProbeTime identifies the valid entry of sender.lossProbes.
+	lossProbeTime time.Time
 	// needsReliableStatus means that the agent has missed messages, perhaps because UDP is blocked.
 	needsReliableStatus       bool
 	acceptsDatagrams          bool
@@ -272,34 +274,6 @@ func (c *connection) queueFrames(frames []byte) {
 	}
 	c.frames = append(c.frames, frames...)
 	c.scheduleUrgently()
-}
-
-// schedule queues the connection behind those with older changes. The caller holds Server.mutex.
-func (c *connection) schedule() {
-	if c.transferring {
-		return // The transfer's end schedules it.
-	}
-	// A large delta takes longest to send and to apply, so it is not held for coalescing.
-	if c.state == stateStreaming && c.subscriber.IsLarge() {
-		c.scheduleUrgently()
-		return
-	}
-	if sender := c.server.sender; c.scheduledTime.IsZero() {
-		if sender.scheduled.isEmpty() {
-			wait.Signal(sender.signal)
-		}
-		c.scheduledTime = time.Now()
-		sender.scheduled.push(c, c.scheduledTime)
-	}
-}
-
-// scheduleUrgently adds the connection to the next round. The caller holds Server.mutex.
-func (c *connection) scheduleUrgently() {
-	if sender := c.server.sender; !c.isUrgent {
-		c.isUrgent = true
-		sender.urgent.push(c, time.Time{})
-		wait.Signal(sender.signal)
-	}
 }
 
 // refuse rejects the open Hello and makes the connection a standby again. The caller holds Server.mutex.

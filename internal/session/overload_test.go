@@ -136,9 +136,9 @@ func TestAgentThatCannotLeaveGetsRareHeartbeats(t *testing.T) {
 	server.drained.Store(true)
 	c := &connection{server: server, state: stateSnapshot, transferring: true, isKnownAsQueued: true, probe: &protocol.Probe{AcceptsRareHeartbeats: true}, sampleStart: now}
 	c.release.ProtocolVersion = protocol.Version3
-	server.sender.appendSessionFrames(c, now, status, true)
+	(&round{sender: server.sender}).appendSessionFrames(c, now, status, true)
 	require.True(t, c.needsFrequentHeartbeats(status))
-	server.sender.appendSessionFrames(c, now.Add(2*time.Second), status, true)
+	(&round{sender: server.sender}).appendSessionFrames(c, now.Add(2*time.Second), status, true)
 	require.True(t, status.Leaving)
 	require.False(t, c.needsFrequentHeartbeats(status))
 }

@@ -31,9 +31,9 @@ import (
 // DefaultHoldDown is how long a controller must run without lagging before agents return to it.
 const DefaultHoldDown = 5 * time.Second
 
-// DefaultMessageRate is the number of deltas per second up to which a change is sent at once. A message costs
-// far more than its bytes, so above this rate a change waits for others to the same agent. See journal/datagrams.md.
-const DefaultMessageRate = 20_000
+// DefaultMessageRate is the number of deltas per second up to which one tenant's changes are sent at once. A message costs
+// far more than its bytes, so above this rate its changes share packets. See journal/send-at-once.md.
+const DefaultMessageRate = 50_000
 
 // handoverRate is the number of agents per second that return to a controller or leave a drained one.
 const handoverRate = 500
@@ -70,11 +70,11 @@ type Config struct {
 type Tuning struct {
 	// HoldDown replaces DefaultHoldDown if it is not zero.
 	HoldDown time.Duration
-	// MessageRate is the number of deltas per second above which changes are
+	// MessageRate is the number of deltas per second above which a tenant's changes are
 	// coalesced. Zero means DefaultMessageRate.
 	MessageRate int
-	// DisableCoalescing sends each change at once. It only serves to
-	// measure coalescing: see journal/fan-out.md.
+	// DisableCoalescing treats no tenant as heavy. It only serves to
+	// measure coalescing: see journal/send-at-once.md.
 	DisableCoalescing bool
 	// DisableDatagrams opens no UDP socket. Sessions then need more packets, and repair a loss
 	// later. Turn it on only if the network drops or delays UDP: see journal/datagrams.md.
@@ -200,7 +200,9 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 // Publication is the effect of the log entry at Version. Update may be nil.
 type Publication struct {
-	Version      uint64
+	Version uint64
+	// Tenant is intent.Cost.Tenant.
+	Tenant       uint32
 	Update       *view.Update
 	Acquisitions []Acquisition
 }
@@ -229,6 +231,7 @@ func (srv *Server) Publish(publications ...Publication) {
 			srv.applyAcquisition(acquisition)
 		}
 		srv.store.Apply(publication.Version, publication.Update)
+		srv.sender.scheduleChange(now, publication.Tenant)
 		phasetrace.RecordLog(phasetrace.Published, publication.Version)
 		srv.versions = srv.versions.recordVersion(publication.Version, now)
 	}

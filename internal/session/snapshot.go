@@ -58,7 +58,7 @@ func (c *connection) compactChanges(changes view.Changes) view.Changes {
 // subscribeLocked gives c a subscriber if it has an open or granted Hello and no subscriber. The caller holds subscriptionMutex and mutex.
 func (srv *Server) subscribeLocked(c *connection) {
 	if (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil {
-		c.subscriber = srv.store.Subscribe(c.hypervisor, c.inventory, c.schedule)
+		c.subscriber = srv.store.Subscribe(c.hypervisor, c.inventory, c.recordChange)
 		if c.inventory.HasMissedPatch() {
 			srv.recordSnapshotFallback(c, "the history lacks a change of a version that it should cover")
 		}

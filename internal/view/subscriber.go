@@ -134,8 +134,8 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 // Subscribe queues a snapshot of hypervisor's view, and all later changes. The
 // snapshot accounts for every partition, in the shortest form that inventory
 // allows. With the changes behind it, it is a snapshot of their version, so the
-// first TakeChanges may come at any time. Apply calls notify when the queue
-// stops being empty, and while it is large. A hypervisor may have several subscribers.
+// first TakeChanges may come at any time. Apply calls notify after each
+// addition to the queue. A hypervisor may have several subscribers.
 func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) *Subscriber {
 	subscriber := &Subscriber{notify: notify}
 	s.subscribers.add(hypervisor, subscriber)
@@ -213,7 +213,6 @@ func (u *Subscriber) GetQueuedSize() int {
 
 // queueChange adds chunks, which change p and the view's summary by difference. isShared says that they are immutable and large.
 func (u *Subscriber) queueChange(p *partition, chunks []entry.Chunk, isShared bool, difference entry.Summary) {
-	wasEmpty := !u.HasChanges()
 	switch {
 	case (u.backlog != nil || u.queue.GetSize() > MaxSmallQueueSize) && !u.admitChange(p, chunks):
 	case isShared:
@@ -224,14 +223,7 @@ func (u *Subscriber) queueChange(p *partition, chunks []entry.Chunk, isShared bo
 		}
 	}
 	u.summary.Add(difference)
-	u.finishChange(wasEmpty)
-}
-
-// finishChange follows each addition to the queue. wasEmpty is the negation of HasChanges before it.
-func (u *Subscriber) finishChange(wasEmpty bool) {
-	if wasEmpty || u.IsLarge() {
-		u.notify()
-	}
+	u.notify()
 }
 
 // changeView adds difference, 1 or -1, to the references to a partition, and queues those that thereby enter or leave the view.
@@ -259,7 +251,6 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 	var entries []entry.Entry
 	for _, subscriberIndex := range subscriberIndexes {
 		subscriber := s.subscribers.byIndex[subscriberIndex]
-		wasEmpty := !subscriber.HasChanges()
 		switch {
 		case subscriber.isDeferred(p) || isEntering && (p.getSize() > maxCopiedSize || subscriber.isFull()):
 			subscriber.deferCrossing(p, isEntering)
@@ -274,7 +265,7 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 		} else {
 			subscriber.summary.Subtract(p.getSummary())
 		}
-		subscriber.finishChange(wasEmpty)
+		subscriber.notify()
 	}
 }
 

@@ -158,7 +158,7 @@ func (m *Machine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
 		group.speculated[position], isWriting = outcome.Speculated, outcome.Speculated != nil
 		group.executions[position] = describeExecution(&group.prepared[position], outcome.Cost, len(entry.Command))
 		publication := &group.publications[position]
-		publication.Version = entry.Index
+		publication.Version, publication.Tenant = entry.Index, outcome.Cost.Tenant
 		for _, acquisition := range outcome.Acquisitions {
 			publication.Acquisitions = append(publication.Acquisitions, session.Acquisition(acquisition))
 		}

@@ -6,66 +6,58 @@ import (
 )
 
 const (
-	// RoundInterval is the time between two rounds of deltas while changes wait.
+	// RoundInterval is the time between two rounds of deltas while the budget is spent.
 	RoundInterval = time.Millisecond
-	// messageBurst lets a controller with little load send one change to all its agents without a hold.
-	messageBurst = 1000
-	// A change is held for holdBatchCount batches of the log, from minQueueTime to half of MaxQueueTime.
-	holdBatchCount = 10
+	// peakBurstTime lets two changes to all sessions leave at once while nothing is scarce.
+	peakBurstTime = 2 * minQueueTime
+	// A replica that is short of CPU time sends one packet per session in cpuBatchCount
+	// batches of its log, but at least one in half of MaxQueueTime, and minCPURate in all.
+	cpuBatchCount = 10
+	minCPURate    = 20_000
+	// maxDebtTime bounds the debt of a delta that has more packets than the budget.
+	maxDebtTime = 14 * time.Millisecond
 )
 
-// Pacer decides when the oldest queued change is sent. It reads no clock, and belongs to one goroutine, apart from RecordBatch.
-//
-// Above MessageRate, a change is held so that others to the same agent join it. The slowest of a change's
-// hundreds of deliveries is its latency, so for a given number of packets it is best that all wait equally long.
-// A change to all sessions is spread over that time, so that its packets do not queue in front of replication.
+// Pacer is the token bucket of the deltas' packets. It delays nothing while the link and the CPU keep up.
+// Otherwise it lowers the rate and allows no burst, and the changes to a waiting session share a packet.
+// It reads no clock. Apart from RecordBatch, it is not safe for concurrent use. See journal/send-at-once.md.
 type Pacer struct {
-	// MessageRate is in deltas per second. With 0, no change is held.
-	MessageRate float64
-
-	// packetTokens is negative after a delta of more packets than the round had left.
-	messageTokens, packetRate, packetTokens float64
-	lastRound                               time.Time
+	// tokens is negative after a delta of more packets than were left.
+	packetRate, tokens float64
+	lastRefill         time.Time
 	// batchDuration is the mean of the arguments of RecordBatch.
 	batchDuration atomic.Int64
 }
 
 // RecordBatch takes the time that the replica needed to apply one batch of its log. That grows when the controller is
-// short of CPU time, and a longer hold then leaves more of it to commits. One goroutine may call it, concurrently with the other methods.
+// short of CPU time, and fewer packets then leave more of it to commits. One goroutine may call it, concurrently with the other methods.
 func (p *Pacer) RecordBatch(duration time.Duration) {
 	// With this bound, a single large transaction has no effect.
-	sample, mean := min(duration, MaxQueueTime/holdBatchCount), time.Duration(p.batchDuration.Load())
+	sample, mean := min(duration, MaxQueueTime/cpuBatchCount), time.Duration(p.batchDuration.Load())
 	p.batchDuration.Store(int64(mean + time.Duration(meanWeight*float64(sample-mean))))
 }
 
-func (p *Pacer) getHoldTime() time.Duration {
-	return min(max(holdBatchCount*time.Duration(p.batchDuration.Load()), minQueueTime), MaxQueueTime/2)
+// Refill adds the tokens since its last call. linkRate is that of a PacketLimiter.
+func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) {
+	p.packetRate = linkRate
+	if interval := min(cpuBatchCount*time.Duration(p.batchDuration.Load()), MaxQueueTime/2); interval > minQueueTime {
+		p.packetRate = min(linkRate, max(minCPURate, float64(sessionCount)/interval.Seconds()))
+	}
+	burstTime := peakBurstTime
+	if p.packetRate < getPeakRate(sessionCount) {
+		burstTime = 2 * RoundInterval // A late round makes up for one other.
+	}
+	p.tokens = min(p.tokens+now.Sub(p.lastRefill).Seconds()*p.packetRate, burstTime.Seconds()*p.packetRate)
+	p.lastRefill = now
 }
 
-// StartRound adds the tokens since the last round, at the rate of a PacketLimiter. A late round makes up for one other.
-func (p *Pacer) StartRound(now time.Time, packetRate float64) {
-	elapsed := now.Sub(p.lastRound).Seconds()
-	p.messageTokens = min(p.messageTokens+elapsed*p.MessageRate, messageBurst)
-	p.packetTokens = min(p.packetTokens+elapsed*packetRate, 2*RoundInterval.Seconds()*packetRate)
-	p.lastRound, p.packetRate = now, packetRate
-}
+// GetRate returns the packets per second as of the last Refill.
+func (p *Pacer) GetRate() float64 { return max(p.packetRate, minPacketRate) }
 
-// HasBudget reports whether the round may send another delta or tail loss probe.
-func (p *Pacer) HasBudget() bool { return p.packetTokens > 0 }
+// HasBudget reports whether another delta or tail loss probe may be sent.
+func (p *Pacer) HasBudget() bool { return p.tokens > 0 }
 
-// IsDue reports whether a change that has waited for age is sent now. A long queue starts early, so that its end is in time.
-func (p *Pacer) IsDue(age time.Duration, queueLength int) bool {
-	drainTime := time.Duration(float64(queueLength) / p.packetRate * float64(time.Second))
-	return p.HasBudget() && (p.MessageRate == 0 || p.messageTokens >= 1 || age+drainTime >= p.getHoldTime())
-}
-
-// AddDelta charges a delta of packetCount packets.
-func (p *Pacer) AddDelta(packetCount int) {
-	p.messageTokens = max(0, p.messageTokens-1)
-	p.AddPackets(packetCount)
-}
-
-// AddPackets bounds the debt, because a delta that has waited for MaxQueueTime is sent regardless of it.
+// AddPackets charges packetCount packets.
 func (p *Pacer) AddPackets(packetCount int) {
-	p.packetTokens = max(p.packetTokens-float64(packetCount), -p.packetRate*minQueueTime.Seconds())
+	p.tokens = max(p.tokens-float64(packetCount), -p.packetRate*maxDebtTime.Seconds())
 }

@@ -7,11 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// sendChange returns the time until the last of deltaCount deltas of packetCount packets each is sent.
-func sendChange(p *Pacer, deltaCount, packetCount int) (age time.Duration) {
-	for start := p.lastRound.Add(RoundInterval); ; age += RoundInterval {
-		for p.StartRound(start.Add(age), minPeakRate); deltaCount > 0 && p.IsDue(age, deltaCount); deltaCount-- {
-			p.AddDelta(packetCount)
+const testSessionCount = 800
+
+// sendChange returns the time until the last of deltaCount deltas of packetCount packets each is sent, after an idle second.
+func sendChange(p *Pacer, linkRate float64, deltaCount, packetCount int) (age time.Duration) {
+	for start := p.lastRefill.Add(time.Second); ; age += RoundInterval {
+		for p.Refill(start.Add(age), linkRate, testSessionCount); deltaCount > 0 && p.HasBudget(); deltaCount-- {
+			p.AddPackets(packetCount)
 		}
 		if deltaCount == 0 {
 			return age
@@ -19,33 +21,30 @@ func sendChange(p *Pacer, deltaCount, packetCount int) (age time.Duration) {
 	}
 }
 
-func TestPacerHoldsChangesOnlyAboveTheMessageRate(t *testing.T) {
-	p := &Pacer{MessageRate: 1, lastRound: time.Unix(1e9, 0), messageTokens: 10}
-	require.Zero(t, sendChange(p, 10, 1))
-	require.Equal(t, minQueueTime, sendChange(p, 10, 1))
-	require.InDelta(t, minQueueTime, sendChange(p, 800, 1), float64(RoundInterval), "a long queue starts early")
+func TestPacerDelaysAChangeToAllSessionsOnlyOnACongestedLink(t *testing.T) {
+	require.Zero(t, sendChange(&Pacer{}, getPeakRate(testSessionCount), testSessionCount, 1))
+	require.InDelta(t, 38*time.Millisecond, sendChange(&Pacer{}, 20_000, testSessionCount, 1), float64(RoundInterval))
 }
 
 func TestPacerSpreadsLongDeltasByTheirPackets(t *testing.T) {
-	p := &Pacer{lastRound: time.Unix(1e9, 0)}
-	require.InEpsilon(t, 800.0*10/minPeakRate, sendChange(p, 800, 10).Seconds(), 0.05)
+	require.InEpsilon(t, 800.0*10/minPeakRate, sendChange(&Pacer{}, minPeakRate, 800, 10).Seconds(), 0.05)
 }
 
-func TestPacerHoldsChangesLongerOnlyWhileBatchesStaySlow(t *testing.T) {
-	p := &Pacer{MessageRate: 1, lastRound: time.Unix(1e9, 0)}
+func TestPacerLowersTheRateOnlyWhileBatchesStaySlow(t *testing.T) {
+	p := &Pacer{}
 	for _, step := range []struct {
 		batchCount              int
 		batchDuration, expected time.Duration
 	}{
-		{500, time.Millisecond, minQueueTime},
-		{1, time.Second, minQueueTime},
-		{500, 3 * time.Millisecond, 30 * time.Millisecond},
-		{500, time.Second, MaxQueueTime / 2},
-		{200, time.Millisecond, minQueueTime},
+		{500, time.Millisecond / 2, 0},
+		{1, time.Second, 0},
+		{500, 3 * time.Millisecond, 28 * time.Millisecond},
+		{500, time.Second, MaxQueueTime/2 - 2*RoundInterval},
+		{300, time.Millisecond / 2, 0},
 	} {
 		for range step.batchCount {
 			p.RecordBatch(step.batchDuration)
 		}
-		require.InDelta(t, step.expected, sendChange(p, 10, 1), float64(RoundInterval), "%+v", step)
+		require.InDelta(t, step.expected, sendChange(p, getPeakRate(testSessionCount), testSessionCount, 1), float64(RoundInterval), "%+v", step)
 	}
 }

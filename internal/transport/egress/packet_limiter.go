@@ -32,7 +32,7 @@ const (
 	rateIncrease = 1.02
 	// The rate is between one packet per session in MaxQueueTime, and one in minQueueTime. A busy agent asks a
 	// silent master after 100 ms, and any other after 600 ms, which leaves OverloadQueueTime for an overloaded link.
-	minQueueTime      = 14 * time.Millisecond
+	minQueueTime      = 8 * time.Millisecond
 	MaxQueueTime      = 80 * time.Millisecond
 	OverloadQueueTime = 400 * time.Millisecond
 	// minPeakRate is one system call per millisecond.
@@ -93,11 +93,11 @@ func (l *PacketLimiter) AddSent(now time.Time, packetCount int) (packetRate floa
 	defer l.mutex.Unlock()
 	l.sentCount += packetCount
 	isLossy := l.recentLossCount >= minLossCount && now.Sub(l.lastLoss) < lossyDuration
-	return l.getRate(), isLossy && !l.hasQueue && l.getRate() > l.getPeakRate()/2
+	return l.getRate(), isLossy && !l.hasQueue && l.getRate() > getPeakRate(l.sessionCount)/2
 }
 
-func (l *PacketLimiter) getPeakRate() float64 {
-	return max(minPeakRate, float64(l.sessionCount)/minQueueTime.Seconds())
+func getPeakRate(sessionCount int) float64 {
+	return max(minPeakRate, float64(sessionCount)/minQueueTime.Seconds())
 }
 
 func (l *PacketLimiter) getFloorRate() float64 {
@@ -109,7 +109,7 @@ func (l *PacketLimiter) getFloorRate() float64 {
 
 func (l *PacketLimiter) getRate() float64 {
 	if l.packetRate == 0 {
-		return l.getPeakRate()
+		return getPeakRate(l.sessionCount)
 	}
 	return max(l.packetRate, l.getFloorRate())
 }
@@ -125,7 +125,7 @@ func (l *PacketLimiter) GetRate() float64 {
 func (l *PacketLimiter) GetSlowdown() float64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return max(1, l.getPeakRate()/l.getRate())
+	return max(1, getPeakRate(l.sessionCount)/l.getRate())
 }
 
 // AddFeedback records lostCount losses, and roundTrip unless it is 0.
@@ -220,7 +220,7 @@ func (l *PacketLimiter) adjustRate(now time.Time) {
 			l.packetRate = 0
 		}
 	}
-	if l.packetRate >= l.getPeakRate() {
+	if l.packetRate >= getPeakRate(l.sessionCount) {
 		l.packetRate = 0
 	}
 	if l.packetRate == 0 {

@@ -1,0 +1,178 @@
+package session
+
+import (
+	"container/heap"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+// job is the part of one change that no job with an earlier deadline covers. Any output to a
+// connection carries all of its changes, so an element of connections is valid only while it points back to the job.
+type job struct {
+	release, deadline time.Time
+	// order is the key in the job's heap: release while it is held, and then deadline.
+	order       time.Time
+	connections []*connection
+	nextIndex   int
+}
+
+var jobPool = sync.Pool{New: func() any { return new(job) }}
+
+// skipInvalid advances to the next valid connection, and reports whether there is one.
+func (j *job) skipInvalid() bool {
+	for j.nextIndex < len(j.connections) && j.connections[j.nextIndex].job != j {
+		j.nextIndex++
+	}
+	return j.nextIndex < len(j.connections)
+}
+
+// jobHeap implements heap.Interface.
+type jobHeap []*job
+
+func (h *jobHeap) Len() int           { return len(*h) }
+func (h *jobHeap) Less(a, b int) bool { return (*h)[a].order.Before((*h)[b].order) }
+func (h *jobHeap) Swap(a, b int)      { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
+func (h *jobHeap) Push(item any)      { *h = append(*h, item.(*job)) }
+
+func (h *jobHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
+	return last
+}
+
+// changeQueue holds the connections with unsent changes. Server.mutex guards it.
+type changeQueue struct {
+	held, released jobHeap
+	// connectionCount is the number of connections that have a job.
+	connectionCount int
+}
+
+// add queues those of connections that no job with an earlier deadline has.
+func (q *changeQueue) add(now, release, deadline time.Time, connections ...*connection) {
+	added := jobPool.Get().(*job)
+	*added = job{release: release, deadline: deadline, order: deadline, connections: added.connections}
+	for _, c := range connections {
+		if c.job == nil {
+			c.scheduledTime = now
+			q.connectionCount++
+		} else if !deadline.Before(c.job.deadline) {
+			continue
+		}
+		c.job, added.connections = added, append(added.connections, c)
+	}
+	switch {
+	case len(added.connections) == 0:
+		jobPool.Put(added)
+	case release.After(now):
+		added.order = release
+		heap.Push(&q.held, added)
+	default:
+		heap.Push(&q.released, added)
+	}
+}
+
+func (q *changeQueue) remove(c *connection) {
+	if c.job != nil {
+		q.connectionCount--
+	}
+	c.job, c.scheduledTime = nil, time.Time{}
+}
+
+// getNext returns the released connection with the earliest deadline, or nil. It stays queued.
+func (q *changeQueue) getNext(now time.Time) *connection {
+	for len(q.held) > 0 && !q.held[0].release.After(now) {
+		next := heap.Pop(&q.held).(*job)
+		next.order = next.deadline
+		heap.Push(&q.released, next)
+	}
+	for len(q.released) > 0 {
+		first := q.released[0]
+		if first.skipInvalid() {
+			return first.connections[first.nextIndex]
+		}
+		heap.Pop(&q.released)
+		clear(first.connections)
+		first.connections = first.connections[:0]
+		jobPool.Put(first)
+	}
+	return nil
+}
+
+// getDelay returns the longest time for which a connection has waited since its release.
+func (q *changeQueue) getDelay(now time.Time) (delay time.Duration) {
+	for _, queued := range q.released {
+		if age := now.Sub(queued.release); age > delay && queued.skipInvalid() {
+			delay = age
+		}
+	}
+	return delay
+}
+
+// recordChange is called by the store, at least once for each version that changes c's view. The caller holds Server.mutex.
+func (c *connection) recordChange() {
+	s := c.server.sender
+	switch version := c.server.store.GetVersion(); {
+	case c.transferring, c.state != stateStreaming: // The end of the transfer or the snapshot schedules c.
+	case c.subscriber.IsLarge(): // It takes longest to send and to apply, and gains nothing from further changes.
+		c.scheduleUrgently()
+	case c.changedVersion != version:
+		c.changedVersion, s.changed = version, append(s.changed, c)
+	}
+}
+
+// scheduleChange queues the connections of recordChange as one change of tenant. The caller holds Server.mutex.
+func (s *sender) scheduleChange(now time.Time, tenant uint32) {
+	if len(s.changed) == 0 {
+		return
+	}
+	release, deadline := s.tenants.AddChange(now, tenant, len(s.changed), s.pacer.GetRate())
+	s.changes.add(now, release, deadline, s.changed...)
+	clear(s.changed)
+	s.changed = s.changed[:0]
+	if !release.After(now) {
+		s.wakeForChanges()
+	} else if release.Before(s.wakeTime) {
+		s.wakeAt(now, release)
+	}
+}
+
+// schedule queues the connection like a narrow change, unless it is queued already. The caller holds Server.mutex.
+func (c *connection) schedule() {
+	if c.job == nil && !c.transferring { // The transfer's end schedules it.
+		now := time.Now()
+		c.server.sender.changes.add(now, now, now, c)
+		c.server.sender.wakeForChanges()
+	}
+}
+
+// scheduleUrgently adds the connection to the next round. The caller holds Server.mutex.
+func (c *connection) scheduleUrgently() {
+	if sender := c.server.sender; !c.isUrgent {
+		c.isUrgent = true
+		sender.urgent.push(c, time.Time{})
+		wait.Signal(sender.signal)
+	}
+}
+
+// timedQueue holds connections in the order of their arrival.
+type timedQueue struct{ items []timedConnection }
+
+type timedConnection struct {
+	connection *connection
+	time       time.Time
+}
+
+func (q *timedQueue) isEmpty() bool { return len(q.items) == 0 }
+
+func (q *timedQueue) push(c *connection, at time.Time) {
+	q.items = append(q.items, timedConnection{c, at})
+}
+
+func (q *timedQueue) pop() timedConnection {
+	first := q.items[0]
+	q.items[0], q.items = timedConnection{}, q.items[1:]
+	return first
+}
