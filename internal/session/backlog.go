@@ -48,7 +48,7 @@ func (l *lagState) recordAppliedVersion(version uint64, now time.Time) {
 	}
 }
 
-// getUnsentSince returns when the oldest change that c has not been sent was queued, or zero.
+// getUnsentSince returns when the oldest change that c has not been sent was released, or zero.
 func (c *connection) getUnsentSince() time.Time {
 	if c.transferring {
 		return c.lag.transferStart
@@ -66,7 +66,7 @@ func (s *sender) measureBacklog(now time.Time) {
 		c.lag.recordSentVersion(c.sentVersion, now)
 		var unsentAge time.Duration
 		if since := c.getUnsentSince(); !since.IsZero() {
-			unsentAge = now.Sub(since)
+			unsentAge = max(0, now.Sub(since))
 		}
 		s.backlogAges, s.unsentAges = append(s.backlogAges, max(unsentAge, c.lag.applyDelay)), append(s.unsentAges, unsentAge)
 	}

@@ -64,7 +64,7 @@ type connection struct {
 	sentVersion uint64
 	// changedVersion is the last version for which the connection was in sender.changed.
 	changedVersion uint64
-	// job is nil unless the connection is in sender.changes, which it has been since scheduledTime.
+	// job is nil unless the connection is in sender.changes, and scheduledTime is then the earliest release of its changes.
 	job           *job
 	scheduledTime time.Time
 	isUrgent      bool // The connection is in sender.urgent.

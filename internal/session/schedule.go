@@ -56,10 +56,12 @@ func (q *changeQueue) add(now, release, deadline time.Time, connections ...*conn
 	*added = job{release: release, deadline: deadline, order: deadline, connections: added.connections}
 	for _, c := range connections {
 		if c.job == nil {
-			c.scheduledTime = now
+			c.scheduledTime = release
 			q.connectionCount++
 		} else if !deadline.Before(c.job.deadline) {
 			continue
+		} else if release.Before(c.scheduledTime) {
+			c.scheduledTime = release
 		}
 		c.job, added.connections = added, append(added.connections, c)
 	}

@@ -1,0 +1,195 @@
+package session
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// The tenants of a senderFixture. Each has one network, whose number is the tenant's.
+const (
+	wideTenant   = 1 // On all sessions but the last.
+	narrowTenant = 2 // On the last session.
+	otherTenant  = 3 // On all sessions.
+
+	fixtureSessionCount = 800
+	lastSessionIndex    = fixtureSessionCount - 1
+	// packetDuration is the virtual time that a write takes.
+	packetDuration = 10 * time.Microsecond
+)
+
+// senderFixture is a server with streaming sessions and one writer, in virtual time.
+type senderFixture struct {
+	server  *Server
+	version uint64
+
+	mutex sync.Mutex
+	// deltaTimes has the times of each session's deltas.
+	deltaTimes [fixtureSessionCount][]time.Time
+}
+
+func newSenderFixture(t *testing.T) *senderFixture {
+	f := &senderFixture{server: newTestServer(), version: 1}
+	f.server.config.GetHistory = func() *loghistory.Table { return &loghistory.Table{} }
+	f.server.SetPlacement([]protocol.Controller{{Weight: 1}})
+	f.server.SetSuspects(nil, true)
+	state := &view.Update{}
+	for index := range fixtureSessionCount {
+		root, tenant := entry.NewPartitionID(entry.PartitionLocalPorts, uint32(index+1)), uint32(wideTenant)
+		if index == lastSessionIndex {
+			tenant = narrowTenant
+		}
+		state.AddedRoots = append(state.AddedRoots, view.Root{Hypervisor: fmt.Sprint(index), Partition: root})
+		for _, number := range []uint32{tenant, otherTenant} {
+			state.AddedDependencies = append(state.AddedDependencies, view.Dependency{Parent: root, Child: entry.NewPartitionID(entry.PartitionNetwork, number)})
+		}
+	}
+	f.server.Reset(f.version, slices.Values([]*view.Update{state}))
+	for index := range fixtureSessionCount {
+		f.addSession(index)
+	}
+	var writer sync.WaitGroup
+	writer.Go(func() { f.server.sender.runWriter(t.Context()) })
+	t.Cleanup(writer.Wait)
+	time.Sleep(time.Second)
+	return f
+}
+
+func (f *senderFixture) addSession(index int) {
+	srv := f.server
+	c := &connection{server: srv, hypervisor: fmt.Sprint(index), state: stateStreaming, transport: &queuedConn{}, probe: &protocol.Probe{AcceptsRareHeartbeats: true}}
+	c.stream = datagram.NewSender(datagram.Secrets{}, netip.Addr{}, netip.Addr{}, func(frames []byte) bool {
+		time.Sleep(packetDuration)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if protocol.FrameType(frames[0]) == protocol.TypeBlocks {
+			f.deltaTimes[index] = append(f.deltaTimes[index], time.Now())
+		}
+		return true
+	})
+	c.subscriber = srv.store.Subscribe(c.hypervisor, view.NewInventory(nil, nil, true), c.recordChange)
+	srv.sessions[c.hypervisor], srv.sender.connections = c, append(srv.sender.connections, c)
+}
+
+// publishChange adds an entry to the network of tenant.
+func (f *senderFixture) publishChange(tenant uint32) {
+	f.version++
+	record := entry.Record{Partition: entry.NewPartitionID(entry.PartitionNetwork, tenant), Entry: entry.Entry{Key: f.version, Value: 1}}
+	f.server.Publish(Publication{Version: f.version, Tenant: tenant, Update: &view.Update{Added: []entry.Record{record}}})
+}
+
+// listDelays returns the times from start to the later deltas of the session at index.
+func (f *senderFixture) listDelays(index int, start time.Time) (delays []time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, sentAt := range f.deltaTimes[index] {
+		if sentAt.After(start) {
+			delays = append(delays, sentAt.Sub(start))
+		}
+	}
+	return delays
+}
+
+// getCompletionTime returns the time from start until the last of the first sessionCount sessions has had a delta.
+func (f *senderFixture) getCompletionTime(t *testing.T, sessionCount int, start time.Time) (completionTime time.Duration) {
+	for index := range sessionCount {
+		delays := f.listDelays(index, start)
+		require.NotEmpty(t, delays, "session %d", index)
+		completionTime = max(completionTime, delays[0])
+	}
+	return completionTime
+}
+
+func TestWideChangesOfALightTenantWaitOnlyForTheirWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSenderFixture(t)
+		// These are 40,000 deltas a second.
+		for range 50 {
+			start := time.Now()
+			f.publishChange(wideTenant)
+			time.Sleep(20 * time.Millisecond)
+			require.LessOrEqual(t, f.getCompletionTime(t, lastSessionIndex, start), (fixtureSessionCount+2*maxRoundSize)*packetDuration)
+		}
+	})
+}
+
+func TestNarrowChangeOvertakesAWideOneInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSenderFixture(t)
+		f.publishChange(wideTenant)
+		time.Sleep(time.Millisecond)
+		start := time.Now()
+		f.publishChange(narrowTenant)
+		time.Sleep(20 * time.Millisecond)
+		require.LessOrEqual(t, f.listDelays(lastSessionIndex, start)[0], (maxRoundSize+1)*packetDuration)
+	})
+}
+
+func TestHeavyTenantSharesPacketsAndDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSenderFixture(t)
+		publishForASecond := func() {
+			for range 1000 {
+				time.Sleep(time.Millisecond)
+				f.publishChange(wideTenant)
+			}
+		}
+		publishForASecond()
+		start := time.Now()
+		publishForASecond()
+		require.InDelta(t, float64(time.Second/egress.MaxTenantInterval), len(f.listDelays(0, start)), 3)
+		require.Less(t, f.server.GetBacklogAge(), 10*time.Millisecond, "the interval is no backlog")
+
+		start = time.Now()
+		f.publishChange(otherTenant)
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, f.getCompletionTime(t, fixtureSessionCount, start), (fixtureSessionCount+2*maxRoundSize)*packetDuration)
+
+		start = time.Now()
+		f.publishChange(wideTenant)
+		time.Sleep(time.Second)
+		require.Less(t, f.getCompletionTime(t, lastSessionIndex, start), 10*time.Millisecond, "the tenant is light again")
+	})
+}
+
+func TestLastChangeOfAHeavyTenantIsSentAfterOneInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSenderFixture(t)
+		for range 100 {
+			f.publishChange(wideTenant)
+		}
+		time.Sleep(20 * time.Millisecond)
+		start := time.Now()
+		f.publishChange(wideTenant)
+		time.Sleep(time.Second)
+		require.InDelta(t, egress.MaxTenantInterval, f.listDelays(0, start)[0], float64(10*time.Millisecond))
+	})
+}
+
+func TestSendDelayShowsAWaitForTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSenderFixture(t)
+		require.Zero(t, f.server.GetSendDelay())
+		overloadLink(t, f.server, time.Second)
+		start := time.Now()
+		f.publishChange(wideTenant)
+		time.Sleep(50 * time.Millisecond)
+		require.InDelta(t, 50*time.Millisecond, f.server.GetSendDelay(), float64(tickInterval+egress.RoundInterval))
+		time.Sleep(time.Second)
+		require.Less(t, f.getCompletionTime(t, lastSessionIndex, start), egress.OverloadQueueTime+tickInterval)
+		require.Zero(t, f.server.GetSendDelay())
+	})
+}
