@@ -9,8 +9,9 @@ import (
 
 const testSessionCount = 800
 
-// sendChange returns the time until the last of deltaCount deltas of packetCount packets each is sent, after an idle second.
-func sendChange(p *Pacer, linkRate float64, deltaCount, packetCount int) (age time.Duration) {
+// sendChange returns the time until each session has been sent a delta of packetCount packets, after an idle second.
+func sendChange(p *Pacer, linkRate float64, packetCount int) (age time.Duration) {
+	deltaCount := testSessionCount
 	for start := p.lastRefill.Add(time.Second); ; age += RoundInterval {
 		for p.Refill(start.Add(age), linkRate, testSessionCount); deltaCount > 0 && p.HasBudget(); deltaCount-- {
 			p.AddPackets(packetCount)
@@ -22,12 +23,12 @@ func sendChange(p *Pacer, linkRate float64, deltaCount, packetCount int) (age ti
 }
 
 func TestPacerDelaysAChangeToAllSessionsOnlyOnACongestedLink(t *testing.T) {
-	require.Zero(t, sendChange(&Pacer{}, getPeakRate(testSessionCount), testSessionCount, 1))
-	require.InDelta(t, 38*time.Millisecond, sendChange(&Pacer{}, 20_000, testSessionCount, 1), float64(RoundInterval))
+	require.Zero(t, sendChange(&Pacer{}, getPeakRate(testSessionCount), 1))
+	require.InDelta(t, 38*time.Millisecond, sendChange(&Pacer{}, 20_000, 1), float64(RoundInterval))
 }
 
 func TestPacerSpreadsLongDeltasByTheirPackets(t *testing.T) {
-	require.InEpsilon(t, 800.0*10/minPeakRate, sendChange(&Pacer{}, minPeakRate, 800, 10).Seconds(), 0.05)
+	require.InEpsilon(t, 800.0*10/minPeakRate, sendChange(&Pacer{}, minPeakRate, 10).Seconds(), 0.05)
 }
 
 func TestPacerLowersTheRateOnlyWhileBatchesStaySlow(t *testing.T) {
@@ -45,6 +46,6 @@ func TestPacerLowersTheRateOnlyWhileBatchesStaySlow(t *testing.T) {
 		for range step.batchCount {
 			p.RecordBatch(step.batchDuration)
 		}
-		require.InDelta(t, step.expected, sendChange(p, getPeakRate(testSessionCount), testSessionCount, 1), float64(RoundInterval), "%+v", step)
+		require.InDelta(t, step.expected, sendChange(p, getPeakRate(testSessionCount), 1), float64(RoundInterval), "%+v", step)
 	}
 }
