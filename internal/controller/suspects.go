@@ -73,4 +73,5 @@ func (c *controller) collectSuspectMetrics(scrape monitor.Scrape, members []cons
 	}
 	scrape.AddCounter("announced_transfer_bytes", "Estimated bulk traffic, during which a slow link gets no verdict.", statistics.TransferByteCount)
 	scrape.AddGauge("failure_timeout_seconds", "The silence after which a voter is suspected, as adapted to the jitter.", statistics.FailureTimeout.Seconds())
+	scrape.AddGauge("leader_timeout_seconds", "The silence after which this voter replaces the leader, or 0 while it waits for a verdict.", statistics.LeaderTimeout.Seconds())
 }

@@ -60,6 +60,8 @@ type Progress struct {
 	IsOverloaded bool
 	// CanVote is set if the member could vote in an election now.
 	CanVote bool
+	// CommitIndex shows whether the cluster is idle.
+	CommitIndex uint64
 }
 
 // Config configures a Detector.
@@ -96,6 +98,7 @@ type Detector struct {
 	// needsUpdate is set by an event that cannot wait for the next tick.
 	needsUpdate bool
 	suspects    []Suspect
+	leader      leaderWatch
 }
 
 // member is the state kept per member name, this detector's included.
@@ -173,8 +176,10 @@ func (d *Detector) Advance(now time.Duration, getProgress func() Progress) (dead
 	d.now = now
 	isTick, hasNewVotes := now >= d.nextTickAt, false
 	if isTick {
-		d.measureSelf(getProgress())
+		progress := getProgress()
+		d.measureSelf(progress)
 		d.measureGroups()
+		d.updateLeaderMargin(progress)
 		d.tickedAt, d.nextTickAt, d.tickCount = now, (now + probeInterval).Truncate(probeInterval), d.tickCount+1
 	}
 	if isTick || d.needsUpdate {

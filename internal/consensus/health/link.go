@@ -44,6 +44,9 @@ type link struct {
 	roundTrip, baseline time.Duration
 	distance            recentMinimum
 	jitter              peak
+	// shortJitter is a decaying maximum of the lateness up to maxShortJitter. stalledShare is the share of the time in longer gaps.
+	shortJitter  time.Duration
+	stalledShare float32
 	// A probe that arrives before mayThrottleUntil may be followed by a throttled interval.
 	mayThrottleUntil time.Duration
 	// This member throttles its own probes before throttledUntil.
@@ -125,10 +128,12 @@ func (d *Detector) measureLink(m *member, probe *schema.HealthProbe) {
 		// The padded probes have a connection of their own. Until the jitter has been observed, it is assumed to be high.
 		m.echoedAt, m.paddedEchoedAt, m.paddedReceivedAt, m.paddedAnsweredAt = d.now, d.now+connectTimeout, d.now+connectTimeout, d.now+connectTimeout
 		m.jitter.add(d.now, float64(maxJitter))
+		m.shortJitter, m.stalledShare = maxShortJitter, 1
 	case m.isDisconnected || gap > connectTimeout:
 		m.echoedAt, m.paddedEchoedAt, m.paddedReceivedAt = d.now, max(m.paddedEchoedAt, d.now), d.now
 	default:
 		m.jitter.add(d.now, float64(min(gap-d.getProbeInterval(m), maxJitter)))
+		m.recordLateness(gap)
 	}
 	m.receivedAt, m.lastContactAt, m.isDisconnected = d.now, d.now, false
 

@@ -102,6 +102,7 @@ func (r *Replica) setLeader(leader *peer) {
 		r.announcedTerm = r.term
 		phasetrace.RecordLog(phasetrace.LeaderElected, r.state.LastIndex)
 		r.leaderChangeCount++
+		r.detector.RecordElection(r.realNow)
 		r.Logger.Info("leader elected", "leader", leader.name, "term", r.term)
 	}
 }
@@ -133,8 +134,10 @@ func (r *Replica) runElectionTimers() time.Duration {
 		if r.DisableFastElection {
 			timeout = slowElectionTimeout
 		}
-		if expiresAt := max(r.lastLeaderContactAt+timeout, r.stallEndedAt+stallGracePeriod); r.now < expiresAt {
-			return expiresAt
+		expiresAt := max(r.lastLeaderContactAt+timeout, r.stallEndedAt+stallGracePeriod)
+		isOverdue, nextCheck := r.detector.CheckLeader(r.realNow, r.leader.name, r.realNow-(r.now-r.lastLeaderContactAt))
+		if r.now < expiresAt && (!isOverdue || r.DisableFastElection) {
+			return min(expiresAt, r.now+nextCheck)
 		}
 		r.forgetLeader("it is silent")
 	}

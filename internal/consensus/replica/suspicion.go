@@ -72,13 +72,15 @@ type HealthStatistics struct {
 	RoundTrips map[string]time.Duration
 	// FailureTimeout is adapted to the jitter.
 	FailureTimeout time.Duration
+	// LeaderTimeout is the result of health.Detector.GetLeaderTimeout.
+	LeaderTimeout time.Duration
 	// TransferByteCount is the sum of the arguments of ReportTransfer.
 	TransferByteCount uint64
 }
 
 // GetHealthStatistics returns a copy.
 func (r *Replica) GetHealthStatistics() HealthStatistics {
-	return HealthStatistics{maps.Clone(r.verdictCounts), r.detector.GetRoundTrips(), r.detector.GetTimeout(), r.transferByteCount}
+	return HealthStatistics{maps.Clone(r.verdictCounts), r.detector.GetRoundTrips(), r.detector.GetTimeout(), r.detector.GetLeaderTimeout(), r.transferByteCount}
 }
 
 // runDetector acts on the current verdicts, and returns the time of its next deadline.
@@ -112,6 +114,7 @@ func (r *Replica) measureProgress() health.Progress {
 		IsTransferring: r.now < max(r.transferringUntil, r.fullLinkUntil) || r.hasBulkTraffic(tickInterval),
 		IsOverloaded:   r.now < r.overloadedUntil,
 		CanVote:        r.raft != nil && r.isVotingMember(),
+		CommitIndex:    r.state.CommitIndex,
 	}
 }
 
