@@ -91,7 +91,7 @@ func (l *learnedControllers) addSeeds(controllers []Controller) []Controller {
 func (l *learnedControllers) recordPlacement(placement []*protocol.Placement) (controllers []Controller) {
 	for _, listed := range placement {
 		if !slices.ContainsFunc(controllers, func(other Controller) bool { return other.Address == listed.Address }) {
-			controllers = append(controllers, Controller{Name: listed.Name, Address: listed.Address, Weight: listed.Weight})
+			controllers = append(controllers, Controller{Name: listed.Name, Address: listed.Address, Weight: listed.Weight, Zone: listed.Zone})
 		}
 	}
 	addresses, latest := listAddresses(controllers), l.latest.Load()

@@ -255,7 +255,7 @@ func (s *selector) findSuccessor(fault *leaveReason) (*contact, *leaveReason) {
 			return c.status.AcceptsReturn && c.confirmedTime > m.helloTime && m.queryCount == 0
 		}), errReturning
 	case s.hasVerdict():
-		if found := s.findContact(s.isUsable); found != nil || fault == errSuspected {
+		if found := s.findLiveStandby(); found != nil || fault == errSuspected {
 			return found, errSuspected
 		}
 	}
@@ -263,7 +263,11 @@ func (s *selector) findSuccessor(fault *leaveReason) (*contact, *leaveReason) {
 		return c.confirmedTime >= s.faultStart && s.canServe(c) && s.outperformsMaster(c, fault)
 	}
 	// No promise may depend on a verdict, so a suspect is better than a master that does not serve.
-	if found := findUsable(isBetter); found != nil || !s.isDue(s.faultStart+maxBackoff) {
+	found := findUsable(isBetter)
+	if found != nil && s.awaitsBetterStandby(found, found.statusTime) {
+		return nil, nil
+	}
+	if found != nil || !s.isDue(s.faultStart+maxBackoff) {
 		return found, fault
 	}
 	return s.findContact(isBetter), fault

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// This file has the selector's decisions about the controllers other than the master.
+// This file has the selector's decisions about the other controllers while the master has a fault.
 
 // search looks for a replacement of a master that has fault. It probes the open
 // contacts, and dials the next candidate whenever the others have failed or are slow.
@@ -128,74 +128,4 @@ func (s *selector) findEvictable() *contact {
 		return 2
 	}
 	return slices.MinFunc(s.contacts, func(a, b *contact) int { return cmp.Compare(getValue(a), getValue(b)) })
-}
-
-// maintainStandby keeps one connection, to the best usable controller besides the
-// master. It dials at most once per reviewInterval.
-func (s *selector) maintainStandby() {
-	if len(s.contacts) > 1 {
-		s.closeSpareContacts()
-	}
-	if !s.isDue(s.nextReview) {
-		return
-	}
-	s.nextReview = s.now + s.addJitter(reviewInterval)
-	s.scheduleWakeUp(s.nextReview)
-	hasPreferredMaster := s.getRank(s.master.peerName) == 0
-	if hasPreferredMaster && s.config.Tuning.DisableStandby {
-		for len(s.contacts) > 0 {
-			s.close(s.contacts[0], errEvicted, 0)
-		}
-		return
-	}
-	if s.master.isSwept() && !s.isMasterBacklogged() {
-		s.dialBetterStandby()
-	}
-	for _, c := range s.contacts {
-		// A standby that detects failures reports a verdict unasked, once it knows the master.
-		skipsHeartbeat := hasPreferredMaster && c.status.DetectsFailures && s.isUsable(c) && c.confirmedTime > max(s.master.helloTime, s.now-3*reviewInterval)
-		if c.openTime != 0 && !skipsHeartbeat {
-			s.probeStandby(c)
-		}
-	}
-}
-
-func (s *selector) dialBetterStandby() {
-	if s.now-s.master.sweepTime > s.master.getHoldDown() {
-		s.master.stallCount = 0
-	}
-	for _, c := range s.candidates {
-		if s.now-c.lastAttempt > c.getHoldDown() {
-			c.lastAttempt = 0
-		}
-	}
-	hasStandby := false
-	for _, c := range s.candidates {
-		hasStandby = hasStandby || slices.ContainsFunc(s.contacts, func(open *contact) bool { return open.candidate == c && s.isUsable(open) })
-		// A held agent goes on to look for its own incarnation, which the master's may suspect.
-		mayBePinned := s.isMasterForeign() && !areDifferentClusters(c.clusterHash, s.pinnedClusterHash)
-		if hasStandby && !s.isMasterForeign() {
-			return
-		}
-		if c.lastAttempt == 0 && (mayBePinned || !hasStandby && !s.isSuspected(c.Name)) && s.canDial(c) {
-			s.dial(c)
-			return
-		}
-	}
-}
-
-// closeSpareContacts keeps the best usable contact, and the better ones that may yet answer.
-func (s *selector) closeSpareContacts() {
-	getIndex := func(c *contact) uint { return uint(slices.Index(s.candidates, c.candidate)) }
-	var best *contact
-	for _, c := range s.contacts {
-		if s.isUsable(c) && (best == nil || getIndex(c) < getIndex(best)) {
-			best = c
-		}
-	}
-	for index := len(s.contacts) - 1; index >= 0 && best != nil; index-- {
-		if c := s.contacts[index]; c != best && (s.isResponsive(c) || getIndex(c) >= getIndex(best) && !s.isMasterForeign()) {
-			s.close(c, errEvicted, 0)
-		}
-	}
 }

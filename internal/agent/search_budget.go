@@ -28,13 +28,7 @@ func (s *selector) getFleetDialDuration() time.Duration {
 
 // getConnectionInterval returns the sustained time between two connections. Its maximum leaves several attempts within 5 s.
 func (s *selector) getConnectionInterval() time.Duration {
-	weightedCount := 0
-	for _, c := range s.candidates {
-		if c.Weight > 0 {
-			weightedCount++
-		}
-	}
-	return min(s.getFleetDialDuration()/time.Duration(max(weightedCount, 1)), maxBackoff)
+	return min(s.getFleetDialDuration()/time.Duration(max(s.weightedCount, 1)), maxBackoff)
 }
 
 // chargeConnection takes a token. A dial without an answer costs a controller nothing, and takes none.

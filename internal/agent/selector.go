@@ -95,6 +95,8 @@ type selector struct {
 	candidates []*candidate
 	contacts   []*contact
 	master     master
+	// weightedCount is the number of candidates with a weight.
+	weightedCount int
 	// outageStart is set from a fault until a session has been healthy for maxBackoff.
 	outageStart, faultStart, faultEnd            instant
 	nextDial, nextHello, nextReview, nextVerdict instant
@@ -116,7 +118,7 @@ func newSelector(config *Config, transport transport) *selector {
 func (s *selector) setControllers(controllers []Controller) {
 	protocol.RankControllers(s.config.Hypervisor, controllers)
 	previous := s.candidates
-	s.candidates = nil
+	s.candidates, s.weightedCount = nil, 0
 	for _, controller := range controllers {
 		current := &candidate{}
 		if index := slices.IndexFunc(previous, func(c *candidate) bool { return c.Address == controller.Address }); index >= 0 {
@@ -124,6 +126,9 @@ func (s *selector) setControllers(controllers []Controller) {
 		}
 		current.Controller = controller
 		s.candidates = append(s.candidates, current)
+		if controller.Weight > 0 {
+			s.weightedCount++
+		}
 	}
 }
 
@@ -250,7 +255,8 @@ func (s *selector) probeStandby(c *contact) {
 		probe.Master = s.master.peerName
 		// A return waits until the hold-downs of the outage have ended, so that it goes straight to the best
 		// controller. The first probe requests none: a dial may end just as a long stall does.
-		isPreferred := c.Weight > 0 && s.getRank(c.peerName) < s.getRank(probe.Master)
+		isPreferred := c.Weight > 0 && s.getRank(c.peerName) < s.getRank(probe.Master) &&
+			s.findStandby(func(other *contact) bool { return s.getPreference(other) < s.getPreference(c) }) == nil
 		probe.RequestsReturn = isPreferred && c.confirmedTime != 0 && s.faultStart == 0 &&
 			s.master.isSwept() && s.now-s.master.sweepTime > attemptHoldDown+reviewInterval
 	}
@@ -302,9 +308,16 @@ func (s *selector) isUsable(c *contact) bool {
 }
 
 // findContact returns the contact that satisfies isEligible and comes first in a round, or nil.
+// The standbys from before the outage are first, in the order of preference.
 func (s *selector) findContact(isEligible func(*contact) bool) (found *contact) {
+	getOrder := func(c *contact) int64 {
+		if s.outageStart == 0 || c.lastAttempt < s.outageStart {
+			return int64(uint32(s.getPreference(c)))
+		}
+		return int64(c.lastAttempt)
+	}
 	for _, c := range s.contacts {
-		if isEligible(c) && (found == nil || c.lastAttempt < found.lastAttempt) {
+		if isEligible(c) && (found == nil || getOrder(c) < getOrder(found)) {
 			found = c
 		}
 	}

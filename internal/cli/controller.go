@@ -83,6 +83,7 @@ calls in progress and exits.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "member `name` (default: the name in the certificate)")
+	flags.StringVar(&config.Zone, "zone", "", "`name` shared by the controllers that can fail together; agents keep their standby in another zone (default: the member's present zone)")
 	addDirectoryFlags(flags, &config.DataDirectory, &config.RuntimeDirectory)
 	flags.StringVar(&config.APIAddress, "api-address", ":7400", "listen `address` for clients")
 	flags.StringVar(&config.PeerAddress, "peer-address", ":7401", "listen `address` for replication")

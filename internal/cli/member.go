@@ -34,30 +34,32 @@ func newMemberListCommand() *cobra.Command {
 			APIAddress   string `json:"api_address"`
 			PeerAddress  string `json:"peer_address"`
 			AgentAddress string `json:"agent_address"`
+			Zone         string `json:"zone"`
 		}
 		rows := []memberRow{}
 		for _, controller := range status.GetControllers() {
 			member := controller.GetMember()
 			rows = append(rows, memberRow{member.GetName(), member.GetVoter(), controller.GetWeight(), controller.GetDrained(),
-				member.GetApiAddress(), member.GetPeerAddress(), member.GetAgentAddress()})
+				member.GetApiAddress(), member.GetPeerAddress(), member.GetAgentAddress(), member.GetZone()})
 		}
 		return o.printResult(map[string]any{"members": rows}, func(output io.Writer) {
-			members := newTable(output, "CONTROLLER", "VOTER", "WEIGHT", "DRAINED", "API_ADDRESS", "PEER_ADDRESS", "AGENT_ADDRESS")
+			members := newTable(output, "CONTROLLER", "VOTER", "WEIGHT", "DRAINED", "API_ADDRESS", "PEER_ADDRESS", "AGENT_ADDRESS", "ZONE")
 			for _, row := range rows {
-				members.addRow(row.Name, row.Voter, row.Weight, row.Drained, row.APIAddress, row.PeerAddress, row.AgentAddress)
+				members.addRow(row.Name, row.Voter, row.Weight, row.Drained, row.APIAddress, row.PeerAddress, row.AgentAddress, row.Zone)
 			}
 			members.Flush()
 		})
 	})
 }
 
-// addMemberAddressFlags adds the required address flags of a new member.
-func addMemberAddressFlags(command *cobra.Command) *holdfastv1.Member {
+// addMemberFlags adds the zone and the required addresses of a new member.
+func addMemberFlags(command *cobra.Command) *holdfastv1.Member {
 	member := new(holdfastv1.Member)
 	for name, address := range map[string]*string{"api": &member.ApiAddress, "peer": &member.PeerAddress, "agent": &member.AgentAddress} {
 		command.Flags().StringVar(address, name+"-address", "", "`host:port` at which others reach the new controller's "+name+" listener")
 		requireFlags(command, name+"-address")
 	}
+	command.Flags().StringVar(&member.Zone, "zone", "", "`name` of the new controller's zone; its own --zone takes precedence")
 	return member
 }
 
@@ -68,7 +70,7 @@ func newMemberAddCommand() *cobra.Command {
 		Long:  "Add a non-voting controller. Then start it with an empty data directory and --peers.\n`holdfast member promote` makes it a voter.",
 		Args:  cobra.ExactArgs(1),
 	}
-	member := addMemberAddressFlags(command)
+	member := addMemberFlags(command)
 	return defineOperatorCommand(command, operatorOptions{}, func(o *operator, arguments []string) error {
 		member.Name = arguments[0]
 		response, err := callAPI(o, o.client.Cluster().AddMember, &holdfastv1.AddMemberRequest{Member: member})
@@ -110,7 +112,7 @@ remove that one. Start the new controller first, with an empty data directory
 and --peers. After a timeout, repeat the command.`,
 		Args: cobra.ExactArgs(2),
 	}
-	replacement := addMemberAddressFlags(command)
+	replacement := addMemberFlags(command)
 	return defineOperatorCommand(command, memberChangeOptions, func(o *operator, arguments []string) error {
 		replacement.Name = arguments[1]
 		response, err := callAPI(o, o.client.Cluster().ReplaceMember, &holdfastv1.ReplaceMemberRequest{Name: arguments[0], Replacement: replacement})

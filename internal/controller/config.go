@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/session"
 	"github.com/nalora-cloud/holdfast/internal/transport/connlimit"
@@ -22,6 +23,8 @@ const DefaultMaxConcurrentWrites = 8192
 type Config struct {
 	// Name is the member name, and must equal the name in Credentials.
 	Name string
+	// Zone, unless empty, replaces the member's zone once the controller is current.
+	Zone string
 	// DataDirectory holds the log and the checkpoints.
 	DataDirectory string
 	// RuntimeDirectory must survive a restart of the process and be lost at a reboot.
@@ -70,7 +73,7 @@ func (c *Config) Validate() error {
 	if c.Tuning.HoldDown < 0 || c.Tuning.MessageRate < 0 || c.CheckpointLogBytes < 0 {
 		return errors.New("the hold-down time, the message rate and the checkpoint size must not be negative")
 	}
-	return nil
+	return intent.ValidateZone(c.Zone)
 }
 
 // listeners are a controller's sockets. metrics may be nil.

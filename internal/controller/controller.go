@@ -181,6 +181,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	tasks.Go(func() { c.writes.Run(running, c.node.Done()) })
 	tasks.Go(func() { c.followMembers(running) })
 	tasks.Go(func() { c.followSuspects(running) })
+	tasks.Go(func() { c.publishZone(running) })
 	tasks.Go(func() { c.resignDrainedLeadership(running) })
 	tasks.Go(func() { runPeriodically(running, agentVersionsInterval, c.reportAgentVersions) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })

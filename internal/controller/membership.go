@@ -45,13 +45,13 @@ func ValidateMember(member consensus.Member) error {
 	return errors.Join(checkAddress("peer", member.PeerAddress), checkAddress("API", member.APIAddress), checkAddress("agent", member.AgentAddress))
 }
 
-// prepareMember validates a member that is about to be added, and clears the
-// weight and drain settings of an earlier member of the same name.
+// prepareMember validates a member that is about to be added, and replaces the
+// weight, drain and zone settings of an earlier member of the same name.
 func (s clusterService) prepareMember(ctx context.Context, requested *holdfastv1.Member) (consensus.Member, error) {
 	member := consensus.Member{
 		Name: requested.GetName(), PeerAddress: requested.GetPeerAddress(), APIAddress: requested.GetApiAddress(), AgentAddress: requested.GetAgentAddress(),
 	}
-	if err := ValidateMember(member); err != nil {
+	if err := errors.Join(ValidateMember(member), intent.ValidateZone(requested.GetZone())); err != nil {
 		return member, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	snapshot, err := s.readHypervisorSnapshot(ctx)
@@ -62,11 +62,17 @@ func (s clusterService) prepareMember(ctx context.Context, requested *holdfastv1
 	if identity := (pki.Identity{Role: pki.RoleController, Name: member.Name}); settings.IsRevoked(identity.String()) {
 		return member, newError(connect.CodeFailedPrecondition, "identity %s is revoked: choose another name", identity)
 	}
+	if requested.GetZone() != "" && settings.FeatureVersion < intent.FeatureVersion5 {
+		return member, newError(connect.CodeFailedPrecondition, "zone %q needs feature version %d; see \"holdfast feature-version raise\"", requested.Zone, intent.FeatureVersion5)
+	}
 	if _, err := s.probeMember(ctx, member); err != nil {
 		return member, err
 	}
-	if _, found := peers.FindMember(s.node.GetStatus().Members, member.Name); !found && getEffectiveWeight(settings, member.Name) != intent.DefaultWeight {
-		defaults := &intent.ControllerChange{Name: member.Name, Weight: new(uint32(intent.DefaultWeight)), Drained: new(false)}
+	defaults := &intent.ControllerChange{Name: member.Name, Weight: new(uint32(intent.DefaultWeight)), Drained: new(false)}
+	if settings.GetController(member.Name).Zone != requested.GetZone() {
+		defaults.Zone = new(requested.GetZone())
+	}
+	if _, found := peers.FindMember(s.node.GetStatus().Members, member.Name); !found && (defaults.Zone != nil || getEffectiveWeight(settings, member.Name) != intent.DefaultWeight) {
 		_, err = s.commitSettings(ctx, &intent.SettingsChange{Controllers: []*intent.ControllerChange{defaults}})
 	}
 	return member, err
@@ -81,7 +87,7 @@ func (s clusterService) finishMemberChange(ctx context.Context, method string, e
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&holdfastv1.MemberChangeResponse{Members: exportMembers(s.node.GetStatus().Members)}), nil
+	return connect.NewResponse(&holdfastv1.MemberChangeResponse{Members: exportMembers(s.node.GetStatus().Members, s.machine.GetSettings())}), nil
 }
 
 // hasMember reports whether an earlier call has added member with the same addresses.

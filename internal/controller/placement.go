@@ -61,6 +61,7 @@ func computePlacement(members []consensus.Member, settings *intent.Settings) []p
 	for position, member := range members {
 		placement[position] = protocol.Controller{
 			Name: member.Name, Address: member.AgentAddress, Weight: float64(getEffectiveWeight(settings, member.Name)),
+			Zone: settings.GetController(member.Name).Zone,
 		}
 	}
 	return placement

@@ -55,7 +55,7 @@ func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
 		Ready:        c.checkReady(node) == nil,
 		Draining:     c.stopping.Load() || c.machine.GetSettings().GetController(c.config.Name).Drained,
 		BuildVersion: buildinfo.GetVersion(), StartedAt: timestamppb.New(c.startedAt),
-		Members: exportMembers(node.Members), SupportedFeatureVersion: intent.SupportedFeatureVersion,
+		Members: exportMembers(node.Members, c.machine.GetSettings()), SupportedFeatureVersion: intent.SupportedFeatureVersion,
 		Suspects: c.exportSuspects(),
 	}
 	if names := c.membersInOtherCluster.Load(); names != nil {
@@ -87,17 +87,17 @@ func getRole(node consensus.Status) string {
 	return "non-voter"
 }
 
-func exportMembers(members []consensus.Member) []*holdfastv1.Member {
+func exportMembers(members []consensus.Member, settings *intent.Settings) []*holdfastv1.Member {
 	exported := make([]*holdfastv1.Member, len(members))
 	for position, member := range members {
-		exported[position] = exportMember(member)
+		exported[position] = exportMember(member, settings)
 	}
 	return exported
 }
 
-func exportMember(member consensus.Member) *holdfastv1.Member {
+func exportMember(member consensus.Member, settings *intent.Settings) *holdfastv1.Member {
 	return &holdfastv1.Member{
-		Name: member.Name, Id: member.ID, Voter: member.Voter,
+		Name: member.Name, Id: member.ID, Voter: member.Voter, Zone: settings.GetController(member.Name).Zone,
 		PeerAddress: member.PeerAddress, ApiAddress: member.APIAddress, AgentAddress: member.AgentAddress,
 	}
 }
@@ -130,7 +130,7 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []peers.MemberR
 	commitIndex := local.CommitIndex
 	for _, result := range reports {
 		member, own := settings.GetController(result.Member.Name), result.Report.GetStatus()
-		controller := &holdfastv1.ControllerStatus{Member: exportMember(result.Member), Status: own, Weight: member.Weight, Drained: member.Drained}
+		controller := &holdfastv1.ControllerStatus{Member: exportMember(result.Member, settings), Status: own, Weight: member.Weight, Drained: member.Drained}
 		if result.Err != nil {
 			controller.Error = result.Err.Error()
 		}

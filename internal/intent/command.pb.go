@@ -681,10 +681,12 @@ func (x *QuotaSetting) GetLimit() uint64 {
 
 // Changes the fields that are set.
 type ControllerChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Weight        *uint32                `protobuf:"varint,2,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
-	Drained       *bool                  `protobuf:"varint,3,opt,name=drained,proto3,oneof" json:"drained,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Weight  *uint32                `protobuf:"varint,2,opt,name=weight,proto3,oneof" json:"weight,omitempty"`
+	Drained *bool                  `protobuf:"varint,3,opt,name=drained,proto3,oneof" json:"drained,omitempty"`
+	// Feature version 5.
+	Zone          *string `protobuf:"bytes,4,opt,name=zone,proto3,oneof" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +740,13 @@ func (x *ControllerChange) GetDrained() bool {
 		return *x.Drained
 	}
 	return false
+}
+
+func (x *ControllerChange) GetZone() string {
+	if x != nil && x.Zone != nil {
+		return *x.Zone
+	}
+	return ""
 }
 
 // The replicated cluster settings.
@@ -906,8 +915,10 @@ type ControllerSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The controller's relative share of agents.
-	Weight        uint32 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	Drained       bool   `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
+	Weight  uint32 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	Drained bool   `protobuf:"varint,3,opt,name=drained,proto3" json:"drained,omitempty"`
+	// Feature version 5.
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,6 +972,13 @@ func (x *ControllerSettings) GetDrained() bool {
 		return x.Drained
 	}
 	return false
+}
+
+func (x *ControllerSettings) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // The answer to a command's proposer.
@@ -1329,14 +1347,16 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
 	"\x05limit\x18\x03 \x01(\x04H\x00R\x05limit\x88\x01\x01B\b\n" +
-	"\x06_limit\"y\n" +
+	"\x06_limit\"\x9b\x01\n" +
 	"\x10ControllerChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06weight\x18\x02 \x01(\rH\x00R\x06weight\x88\x01\x01\x12\x1d\n" +
-	"\adrained\x18\x03 \x01(\bH\x01R\adrained\x88\x01\x01B\t\n" +
+	"\adrained\x18\x03 \x01(\bH\x01R\adrained\x88\x01\x01\x12\x17\n" +
+	"\x04zone\x18\x04 \x01(\tH\x02R\x04zone\x88\x01\x01B\t\n" +
 	"\a_weightB\n" +
 	"\n" +
-	"\b_drained\"\xd5\x03\n" +
+	"\b_drainedB\a\n" +
+	"\x05_zone\"\xd5\x03\n" +
 	"\bSettings\x12H\n" +
 	"\vcontrollers\x18\x01 \x03(\v2&.holdfast.intent.v1.ControllerSettingsR\vcontrollers\x12-\n" +
 	"\x12revoked_identities\x18\x02 \x03(\tR\x11revokedIdentities\x12'\n" +
@@ -1350,11 +1370,12 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\"a\n" +
 	"\x0fSkippedVersions\x12%\n" +
 	"\x0ebackup_version\x18\x01 \x01(\x04R\rbackupVersion\x12'\n" +
-	"\x0finitial_version\x18\x02 \x01(\x04R\x0einitialVersion\"Z\n" +
+	"\x0finitial_version\x18\x02 \x01(\x04R\x0einitialVersion\"n\n" +
 	"\x12ControllerSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x18\n" +
-	"\adrained\x18\x03 \x01(\bR\adrained\"q\n" +
+	"\adrained\x18\x03 \x01(\bR\adrained\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"q\n" +
 	"\x06Result\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\x05error\x18\x02 \x01(\v2\x19.holdfast.intent.v1.ErrorR\x05error\x12\x1c\n" +

@@ -264,6 +264,10 @@ func (m *ControllerChange) CloneVT() *ControllerChange {
 		tmpVal := *rhs
 		r.Drained = &tmpVal
 	}
+	if rhs := m.Zone; rhs != nil {
+		tmpVal := *rhs
+		r.Zone = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -351,6 +355,7 @@ func (m *ControllerSettings) CloneVT() *ControllerSettings {
 	r.Name = m.Name
 	r.Weight = m.Weight
 	r.Drained = m.Drained
+	r.Zone = m.Zone
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -858,6 +863,9 @@ func (this *ControllerChange) EqualVT(that *ControllerChange) bool {
 	if p, q := this.Drained, that.Drained; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if p, q := this.Zone, that.Zone; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -997,6 +1005,9 @@ func (this *ControllerSettings) EqualVT(that *ControllerSettings) bool {
 		return false
 	}
 	if this.Drained != that.Drained {
+		return false
+	}
+	if this.Zone != that.Zone {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1725,6 +1736,13 @@ func (m *ControllerChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Zone != nil {
+		i -= len(*m.Zone)
+		copy(dAtA[i:], *m.Zone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Zone)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Drained != nil {
 		i--
 		if *m.Drained {
@@ -1929,6 +1947,13 @@ func (m *ControllerSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Zone) > 0 {
+		i -= len(m.Zone)
+		copy(dAtA[i:], m.Zone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Zone)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if m.Drained {
 		i--
@@ -2485,6 +2510,10 @@ func (m *ControllerChange) SizeVT() (n int) {
 	if m.Drained != nil {
 		n += 2
 	}
+	if m.Zone != nil {
+		l = len(*m.Zone)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2569,6 +2598,10 @@ func (m *ControllerSettings) SizeVT() (n int) {
 	}
 	if m.Drained {
 		n += 2
+	}
+	l = len(m.Zone)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4106,6 +4139,39 @@ func (m *ControllerChange) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Drained = &b
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.Zone = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4592,6 +4658,38 @@ func (m *ControllerSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Drained = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Zone = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

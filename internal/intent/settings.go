@@ -102,6 +102,9 @@ func (p *parser) checkSettingsChange(change *SettingsChange, featureVersion uint
 		p.canonical.writeNumber(controller.GetWeight())
 		p.canonical.writeBool(controller != nil && controller.Drained != nil)
 		p.canonical.writeBool(controller.GetDrained())
+		if controller != nil && controller.Zone != nil {
+			p.checkZone(newElementField("controllers", i, "zone"), *controller.Zone, featureVersion)
+		}
 	}
 	checkIdentities := p.checkIdentities
 	if featureVersion >= FeatureVersion4 {
@@ -116,6 +119,24 @@ func (p *parser) checkSettingsChange(change *SettingsChange, featureVersion uint
 	}
 	if change.GetQuota() != nil {
 		p.checkQuotaChange(change.Quota)
+	}
+}
+
+// ValidateZone returns an error unless zone is empty or a valid name.
+func ValidateZone(zone string) error {
+	var p parser
+	if p.checkZone(field{name: "zone"}, zone, FeatureVersion5); p.err != nil {
+		return p.err
+	}
+	return nil
+}
+
+// checkZone runs only for a change that sets the zone, so the others keep the hash of earlier releases.
+func (p *parser) checkZone(path field, zone string, featureVersion uint32) {
+	p.canonical.writeCount(MaxNameLength + 1)
+	p.checkOptionalName(path, zone)
+	if featureVersion < FeatureVersion5 {
+		p.rejectValue(path, zone, "needs feature version %d", FeatureVersion5)
 	}
 }
 
@@ -181,11 +202,14 @@ func (s *Settings) applyControllerChange(change *ControllerChange) {
 	if change.Drained != nil {
 		controller.Drained = *change.Drained
 	}
+	if change.Zone != nil {
+		controller.Zone = *change.Zone
+	}
 	index, found := s.findController(change.Name)
 	if found {
 		s.Controllers = slices.Delete(s.Controllers, index, index+1)
 	}
-	if controller.Weight != DefaultWeight || controller.Drained {
+	if controller.Weight != DefaultWeight || controller.Drained || controller.Zone != "" {
 		s.Controllers = slices.Insert(s.Controllers, index, controller)
 	}
 }

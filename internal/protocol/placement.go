@@ -38,12 +38,17 @@ type Controller struct {
 	// Weight is the controller's share of the agents, relative to the others.
 	// A controller of weight 0 is an agent's last choice.
 	Weight float64
+	// Zone is empty for a controller that shares none with another.
+	Zone string
 }
 
 // RankControllers sorts controllers into hypervisor's order of preference, by
 // weighted rendezvous hashing. A controller that joins or leaves changes the
 // first choice of its own share of hypervisors only, and the hypervisors of a
 // failed controller spread over all others.
+//
+// The first choice of every zone precedes the second choice of any, so a master
+// and its standbys are in different zones. Zones change no first choice.
 func RankControllers(hypervisor string, controllers []Controller) {
 	seed := xxh3.HashString(hypervisor)
 	getDistance := func(controller Controller) float64 {
@@ -53,4 +58,16 @@ func RankControllers(hypervisor string, controllers []Controller) {
 		return -math.Log(uniform) / max(controller.Weight, drainedWeight)
 	}
 	slices.SortFunc(controllers, func(a, b Controller) int { return cmp.Compare(getDistance(a), getDistance(b)) })
+
+	zoneSizes, rounds := map[string]int{}, make(map[Controller]int, len(controllers))
+	for _, controller := range controllers {
+		switch {
+		case controller.Weight == 0:
+			rounds[controller] = len(controllers)
+		case controller.Zone != "":
+			rounds[controller] = zoneSizes[controller.Zone]
+			zoneSizes[controller.Zone]++
+		}
+	}
+	slices.SortStableFunc(controllers, func(a, b Controller) int { return cmp.Compare(rounds[a], rounds[b]) })
 }

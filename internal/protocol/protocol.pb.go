@@ -295,7 +295,9 @@ type Placement struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The controller's share of the agents, relative to the others. 0 means drained.
-	Weight        float64 `protobuf:"fixed64,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	Weight float64 `protobuf:"fixed64,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Version 4. Empty if the controller shares no zone with another.
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +351,13 @@ func (x *Placement) GetWeight() float64 {
 		return x.Weight
 	}
 	return 0
+}
+
+func (x *Placement) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // Probe asks for a Status. In a session it also reports the agent's progress.
@@ -2049,11 +2058,12 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\vcontrollers\x18\x02 \x03(\v2\x1f.holdfast.protocol.v1.PlacementR\vcontrollers\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x03 \x01(\x06R\tprocessId\x12)\n" +
-	"\x10hypervisor_count\x18\x04 \x01(\rR\x0fhypervisorCount\"Q\n" +
+	"\x10hypervisor_count\x18\x04 \x01(\rR\x0fhypervisorCount\"e\n" +
 	"\tPlacement\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\x01R\x06weight\"\xb4\x05\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xb4\x05\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +

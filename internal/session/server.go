@@ -284,7 +284,7 @@ func (srv *Server) encodeWelcome() []byte {
 	}
 	for _, controller := range srv.placement {
 		welcome.Controllers = append(welcome.Controllers,
-			&protocol.Placement{Name: controller.Name, Address: controller.Address, Weight: controller.Weight})
+			&protocol.Placement{Name: controller.Name, Address: controller.Address, Weight: controller.Weight, Zone: controller.Zone})
 	}
 	return protocol.AppendMessage(nil, welcome)
 }

@@ -9,6 +9,9 @@ peers:
   - controller-3.example.net:7401
   - controller-4.example.net:7401
 
+# Controllers that can fail together have the same zone.
+# zone: room-a
+
 api_address: :7400
 peer_address: :7401
 agent_address: :7402

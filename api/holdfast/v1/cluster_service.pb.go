@@ -31,7 +31,9 @@ type Member struct {
 	// Output only.
 	Voter bool `protobuf:"varint,5,opt,name=voter,proto3" json:"voter,omitempty"`
 	// Output only: the Raft member ID, which changes when a controller rejoins with a new disk.
-	Id            uint64 `protobuf:"varint,6,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"varint,6,opt,name=id,proto3" json:"id,omitempty"`
+	// Feature version 5. Controllers that can fail together have the same zone. Empty means that it shares none.
+	Zone          string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,13 @@ func (x *Member) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Member) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type GetLocalStatusRequest struct {
@@ -1957,7 +1966,7 @@ var File_api_holdfast_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
-	"%api/holdfast/v1/cluster_service.proto\x12\vholdfast.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xab\x01\n" +
+	"%api/holdfast/v1/cluster_service.proto\x12\vholdfast.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbf\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x1f\n" +
@@ -1965,7 +1974,8 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"apiAddress\x12#\n" +
 	"\ragent_address\x18\x04 \x01(\tR\fagentAddress\x12\x14\n" +
 	"\x05voter\x18\x05 \x01(\bR\x05voter\x12\x0e\n" +
-	"\x02id\x18\x06 \x01(\x04R\x02id\"\x17\n" +
+	"\x02id\x18\x06 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04zone\x18\a \x01(\tR\x04zone\"\x17\n" +
 	"\x15GetLocalStatusRequest\"\xf7\x05\n" +
 	"\vLocalStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +

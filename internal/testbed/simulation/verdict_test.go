@@ -113,7 +113,8 @@ func TestAgentNeverMovesToASuspect(t *testing.T) {
 }
 
 func TestMonitoredMasterAndStandbyFallSilentTogether(t *testing.T) {
-	for load, timeout := range map[time.Duration]time.Duration{0: 800 * time.Millisecond, 2 * time.Second: 300 * time.Millisecond} {
+	const timeout = failureTimeout + 40*time.Millisecond
+	for _, load := range []time.Duration{0, 2 * time.Second} {
 		t.Run(fmt.Sprintf("load for %s", load), func(t *testing.T) {
 			runMonitoredScenario(t, nil, func(w *world, h *hypervisor) {
 				ranked := w.rankControllers(h)
