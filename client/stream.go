@@ -28,14 +28,23 @@ const (
 	maxQueuedBytes   = 16 << 20
 	maxResponseBytes = 16 << 20
 
+	// A message costs both ends about 60 µs, so a stream is busy above busyCallRate calls per second, beyond
+	// a burst. It is also busy while busyCallCount results are outstanding. See journal/api-batching.md.
+	busyCallRate  = 4000
+	busyCallCount = 256
+	// maxCallRateDebt is how long a stream stays busy after its rate has fallen.
+	maxCallRateDebt = 2 * callBurstDuration
+	// callBurstDuration is the burst, as the time that its calls take at busyCallRate.
+	callBurstDuration = 25 * time.Millisecond
+
 	// A Connect envelope is one byte of flags, a 32-bit length and a message.
 	envelopeHeaderBytes = 5
 	endStreamFlag       = 2
 )
 
 // applyStream carries attempts to one controller in an ApplyStream call, on a
-// connection of its own. It sends at once while no result is outstanding, and
-// otherwise at most one message per send interval.
+// connection of its own. It sends each attempt at once unless it is busy, and
+// then at most one message per send interval.
 //
 // It is the body of the HTTP request, and writes the envelopes itself: Connect's
 // client would add a goroutine, a pipe and a second frame per message.
@@ -52,8 +61,10 @@ type applyStream struct {
 	isClosed    bool
 
 	// Only Read uses the remaining fields.
-	lastCallID      uint64
-	nextSendTime    time.Duration
+	lastCallID   uint64
+	nextSendTime time.Duration
+	// callsPaidAt is when the calls that were sent would have been sent at busyCallRate.
+	callsPaidAt     time.Duration
 	sendTimer       *time.Timer
 	message, unread []byte
 }
@@ -164,7 +175,7 @@ func (s *applyStream) encodeDueMessage() (delay time.Duration, isClosed bool) {
 		return 0, s.isClosed
 	}
 	now := getMonotonicTime()
-	if len(s.sent) > 0 && now < s.nextSendTime {
+	if now < s.nextSendTime && s.isBusy(now) {
 		return s.nextSendTime - now, false
 	}
 	message := append(s.message[:0], make([]byte, envelopeHeaderBytes)...)
@@ -181,12 +192,18 @@ func (s *applyStream) encodeDueMessage() (delay time.Duration, isClosed bool) {
 	remainingCount := copy(s.queued, s.queued[takenCount:])
 	clear(s.queued[remainingCount:])
 	s.queued = s.queued[:remainingCount]
+	s.callsPaidAt = min(max(s.callsPaidAt, now)+time.Duration(takenCount)*time.Second/busyCallRate, now+maxCallRateDebt)
 	if remainingCount == 0 {
 		s.nextSendTime = now + s.latency.getSendInterval()
 	}
 	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-envelopeHeaderBytes))
 	s.message, s.unread = message, message
 	return 0, false
+}
+
+// isBusy requires mutex. It is false without an outstanding result, so a sequential caller never waits.
+func (s *applyStream) isBusy(now time.Duration) bool {
+	return len(s.sent) >= busyCallCount || len(s.sent) > 0 && s.callsPaidAt-now > callBurstDuration
 }
 
 // appendCall appends an element of ApplyStreamRequest.calls whose request is already encoded.
