@@ -229,6 +229,9 @@ func (s *State) EstimateRequestBytes() int {
 	return s.current.tables[tableRequests].Len()*requestRecordBytes + s.failureBytes
 }
 
+// GetRecordedRequestCount counts the outcomes that have been recorded for RequestRetention. It wraps around.
+func (s *State) GetRecordedRequestCount() uint32 { return s.current.retention.sequence }
+
 // GetAttemptExpiry returns the Command.expires_at_ms of an attempt that starts now.
 func (s *State) GetAttemptExpiry() int64 {
 	return s.current.retention.elapsedMs + RequestRetention.Milliseconds()

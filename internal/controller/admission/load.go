@@ -1,74 +1,46 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
-	// The unit of work is the execution of one ordinary operation, about 6 µs.
-	// A transaction adds its call and its log entry, a switch its delta, and an entry its bytes and its flow write.
-	transactionWork = 8
-	switchesPerWork = 32
-	entriesPerWork  = 512
-	// BytesPerOperation is the size of an ordinary operation in the log.
-	BytesPerOperation = 128
-
 	sampleInterval = 100 * time.Millisecond
-	// contentionTimeout is how long after a light transaction the heavy tenants stay limited.
+	// The heavy tenants have a rate for contentionTimeout after a light transaction, and for shortageTimeout after a shortage.
 	contentionTimeout = time.Second
+	shortageTimeout   = 3 * time.Second
 
-	// A tenant's allowance, in work per second, is minAllowance or half of the light tenants' work.
-	minAllowance = 10_000
+	// A tenant's allowance, in work per second, is baseAllowance or half of the light tenants' work.
+	baseAllowance = 10_000
 	// Each tenant adds at most maxSampledWork to a sample of that work, so that floods cannot raise each other's allowance.
 	maxSampledWork = 100
-	// The heavy tenants' rate, in work per second, falls from maxHeavyRate to minHeavyRate as the light
-	// tenants approach busyLightRate, in transactions per second. At minHeavyRate they keep the log
-	// busy for at most 12% of the time, and 4,000 switches of 80,000 writes a second for at most 3%.
-	maxHeavyRate  = 100_000
-	minHeavyRate  = 20_000
+	// In a severe shortage the allowance falls to minAllowance, if the light tenants have more than minSevereWork
+	// per second. Below that they are not its cause.
+	minAllowance  = 2_500
+	minSevereWork = 100_000
+
+	// The heavy tenants' rate, in work per second, starts at initialHeavyRate and follows their demand.
+	initialHeavyRate = 100_000
+	// A shortage of the log lowers it to no less than minLogRate beside busyLightRate transactions per second,
+	// and to proportionally more beside fewer. At minLogRate they keep the log busy for 12% of the time.
+	minLogRate    = 20_000
 	busyLightRate = 1000
-	// While the sessions have a backlog, each sample halves that rate, down to minRateFactor.
-	// Without one, each sample restores rateFactorStep of it.
-	minRateFactor  = 1.0 / 16
-	rateFactorStep = 1.0 / 32
+	// Any other shortage lowers it to minRateFactor of that.
+	minRateFactor = 1.0 / 16
+	// cautionTimeout is the time without a shortage that cancels one earlier shortage in rateGrowths.
+	cautionTimeout = 4 * time.Second
 
-	// MaxInlineOperationCount is the work that delays the transactions behind it in the log by about 12 ms.
-	MaxInlineOperationCount = 2_000
+	// The window is the heavy tenants' work in the log: minWindow in its queue, and what their rate keeps in flight
+	// for the least latency of a commit. A controller has the part of it that it has recently admitted.
+	minLocalPart = 1.0 / 8
+	minWindow    = MaxInlineOperationCount
+	maxWindow    = 32_000
 )
 
-// heavyLimits bounds all heavy tenants together.
-type heavyLimits struct {
-	// window is their work that one controller may have ahead of a light transaction in the log.
-	window int
-	// maxBacklog is the age of the sessions' backlog above which their rate falls.
-	maxBacklog time.Duration
-}
-
-var (
-	contendedLimits = heavyLimits{window: MaxInlineOperationCount, maxBacklog: 50 * time.Millisecond}
-	idleLimits      = heavyLimits{window: 32_000, maxBacklog: 250 * time.Millisecond}
-)
-
-// Cost describes a transaction, as estimated before it enters the log or as executed.
-type Cost struct {
-	// OperationCount is the number of ordinary operations that take as long to execute.
-	OperationCount int
-	// SwitchCount is the number of switches that it changes, and EntryCount the sum of the entries that they get.
-	SwitchCount, EntryCount int
-}
-
-func (c Cost) getWork() int {
-	return transactionWork + c.OperationCount + c.SwitchCount/switchesPerWork + c.EntryCount/entriesPerWork
-}
-
-// account is a debt of work, which a clock pays off. A clock counts the work that its rate has allowed so far.
-//
-// A transaction is charged twice, and the larger debt counts. Its estimate takes effect at once, but only on
-// the controller that admits it. Its executed cost is exact, and every controller finds it in the log.
-type account struct {
-	// These are the values of the clock at which each debt is paid.
-	estimated, executed float64
-}
-
-func (a account) getDebt(clock float64) float64 { return max(a.estimated, a.executed, clock) - clock }
+// rateGrowths has the growth of the heavy rate per sample, by the number of recent shortages. The rate recovers
+// quickly from a single one, such as a failover, and slowly approaches a capacity that it has exceeded repeatedly.
+var rateGrowths = [...]float64{1.25, 1.25, 1.06, 1.02, 1.01}
 
 // meter has the mean rate of count, per second. It rises fast and falls slowly, so
 // that a stall of the log does not lower the allowance for the burst that follows it.
@@ -82,63 +54,111 @@ func (m *meter) addSample(elapsed time.Duration) {
 	m.rate, m.count = m.rate+max(difference/2, difference/16), 0
 }
 
-// loadEstimator derives the limits from the log, which has the transactions of all controllers, and from the backlog.
+// loadEstimator derives the limits from the log, which has the transactions of all controllers, and from the pressure.
 type loadEstimator struct {
-	lightWork, lightTransactions meter
-	// contendedFor is the remaining part of contentionTimeout.
-	contendedFor time.Duration
-	rateFactor   float64
-	// hasBacklog says that the last sample exceeded maxBacklog.
-	hasBacklog bool
+	// sampledLightWork is lightWork with at most maxSampledWork per tenant and sample.
+	lightWork, sampledLightWork, lightTransactions, heavyWork meter
+	// heavyLogWork is the log work in heavyWork, and startedLogWork the part of it that this controller has admitted.
+	heavyLogWork, startedLogWork meter
+	// contendedFor and shortFor are the remaining parts of contentionTimeout and shortageTimeout.
+	contendedFor, shortFor time.Duration
+	// isShort says that a resource was short in the last sample.
+	isShort bool
+	// caution is cautionTimeout for each recent shortage, less the time since.
+	caution time.Duration
+	// allowanceLimit is infinite unless a shortage was severe recently.
+	heavyRate, allowanceLimit float64
+
+	commitLatency recentMinimum
 
 	// allowanceClock pays the account of each tenant, and heavyClock the one that heavy tenants share.
 	allowanceClock, heavyClock float64
 	advancedAt                 time.Time
 }
 
+// newLoadEstimator assumes light tenants until the log shows otherwise.
+func newLoadEstimator() loadEstimator {
+	return loadEstimator{
+		contendedFor: contentionTimeout, heavyRate: initialHeavyRate, allowanceLimit: math.Inf(1),
+		heavyClock: initialHeavyRate, advancedAt: time.Now(),
+	}
+}
+
 func (l *loadEstimator) advanceClocks(now time.Time) {
 	if elapsed := now.Sub(l.advancedAt).Seconds(); elapsed > 0 {
 		l.allowanceClock += elapsed * l.getAllowance()
-		l.heavyClock += elapsed * l.getPacedRate()
+		l.heavyClock += elapsed * l.heavyRate
 		l.advancedAt = now
 	}
 }
 
-func (l *loadEstimator) addSample(elapsed, backlog time.Duration) {
-	l.contendedFor = max(0, l.contendedFor-elapsed)
+// sampleMeters precedes adjustLimits.
+func (l *loadEstimator) sampleMeters(elapsed time.Duration) {
+	l.contendedFor, l.shortFor = max(0, l.contendedFor-elapsed), max(0, l.shortFor-elapsed)
 	if l.lightTransactions.count > 0 {
 		l.contendedFor = contentionTimeout
 	}
-	l.lightWork.addSample(elapsed)
-	l.lightTransactions.addSample(elapsed)
-	l.hasBacklog = backlog > l.getHeavyLimits().maxBacklog
-	if l.hasBacklog {
-		l.rateFactor = max(l.rateFactor/2, minRateFactor)
+	for _, sampled := range [...]*meter{&l.lightWork, &l.sampledLightWork, &l.lightTransactions, &l.heavyWork, &l.heavyLogWork, &l.startedLogWork} {
+		sampled.addSample(elapsed)
+	}
+}
+
+// adjustLimits is called once per sample.
+func (l *loadEstimator) adjustLimits(gauge *pressureGauge) {
+	current := gauge.getSustained()
+	wasShort := l.isShort
+	l.isShort = current.getMax() > 1
+	l.adjustAllowance(current)
+	if !l.isShort {
+		l.caution = max(0, l.caution-sampleInterval)
+		growth := min(l.getGrowth(), max(1, 1/gauge.latest.getMax()))
+		l.heavyRate = min(l.heavyRate*growth, max(2*l.heavyWork.rate, initialHeavyRate))
 	} else {
-		l.rateFactor = min(l.rateFactor+rateFactorStep, 1)
+		l.shortFor = shortageTimeout
+		if !wasShort && 4*l.heavyWork.rate > l.heavyRate {
+			l.caution = min(l.caution+cautionTimeout, cautionTimeout*time.Duration(len(rateGrowths)-1))
+		}
+		minRate := min(l.heavyRate, l.getMinLogRate())
+		if max(current.delivery, current.outcomes) > 1 {
+			minRate = l.getMinLogRate() * minRateFactor
+		}
+		l.heavyRate = max(l.heavyRate*min(max(math.Pow(current.getMax(), -0.25), 0.5), 0.95), minRate)
+	}
+	// Otherwise an ordinary tenant that one burst has made heavy could never empty its queue.
+	l.heavyRate = max(l.heavyRate, l.sampledLightWork.rate/2)
+}
+
+// adjustAllowance makes the largest of many light tenants heavy if together they overload the cluster.
+func (l *loadEstimator) adjustAllowance(current pressure) {
+	switch {
+	case current.getMax() > severePressure && l.lightWork.rate > minSevereWork:
+		l.allowanceLimit = max(l.getAllowance()*0.7, minAllowance)
+	case l.allowanceLimit > l.getAllowance():
+		l.allowanceLimit = math.Inf(1)
+	case !l.isShort:
+		l.allowanceLimit *= l.getGrowth()
 	}
 }
 
-func (l *loadEstimator) getAllowance() float64 { return max(minAllowance, l.lightWork.rate/2) }
+func (l *loadEstimator) getGrowth() float64 {
+	return rateGrowths[(l.caution+cautionTimeout-1)/cautionTimeout]
+}
 
-func (l *loadEstimator) getHeavyLimits() heavyLimits {
-	if l.contendedFor > 0 {
-		return contendedLimits
+func (l *loadEstimator) getAllowance() float64 {
+	return min(max(baseAllowance, l.sampledLightWork.rate/2), l.allowanceLimit)
+}
+
+func (l *loadEstimator) getMinLogRate() float64 {
+	return min(max(minLogRate*busyLightRate/max(l.lightTransactions.rate, 1), minLogRate), initialHeavyRate)
+}
+
+func (l *loadEstimator) getWindow() int {
+	if l.contendedFor == 0 {
+		return maxWindow
 	}
-	return idleLimits
+	localPart := min(max((l.startedLogWork.rate+1)/(l.heavyLogWork.rate+1), minLocalPart), 1)
+	return int(min((minWindow+l.heavyRate*l.commitLatency.getMinimum().Seconds())*localPart, maxWindow))
 }
 
-// isRateLimited is false while heavy tenants have the cluster to themselves, and the switches keep up.
-func (l *loadEstimator) isRateLimited() bool { return l.contendedFor > 0 || l.rateFactor < 1 }
-
-// getPacedRate is the rate at which heavy tenants start. A backlog does not lower it below their part
-// of the light work: an ordinary tenant that one burst has made heavy could never empty its queue.
-func (l *loadEstimator) getPacedRate() float64 {
-	return max(l.getHeavyRate()*l.rateFactor, l.lightWork.rate/2)
-}
-
-// getHeavyRate is getPacedRate without a backlog.
-func (l *loadEstimator) getHeavyRate() float64 {
-	rate := minHeavyRate * busyLightRate / max(l.lightTransactions.rate, 1)
-	return max(min(rate, maxHeavyRate), minHeavyRate, l.getAllowance())
-}
+// isRateLimited is false while heavy tenants have the cluster to themselves, and no resource is short.
+func (l *loadEstimator) isRateLimited() bool { return l.contendedFor > 0 || l.shortFor > 0 }

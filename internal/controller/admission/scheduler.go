@@ -2,8 +2,9 @@
 // tenant's load does not become the latency of the others. It does no I/O.
 //
 // A tenant within its allowance is light: its transactions start at once. Those of heavy
-// tenants queue, take turns by work, and share a window and a rate, which depend on the
-// light tenants' load and on the sessions' backlog. See journal/fair-admission.md.
+// tenants take turns by work, and share a rate. That rate follows their demand, and falls only
+// while a measured resource is short: the apply loop, the senders, the switches or the memory for
+// outcomes. See journal/fair-admission.md.
 package admission
 
 import (
@@ -25,15 +26,16 @@ const (
 	// A transaction of up to maxSmallOperationCount operations needs no room in a window.
 	maxSmallOperationCount = 16
 
-	// A tenant's queue is full at any of these limits. maxTenantWork is half a second at minHeavyRate,
+	// A tenant's queue is full at any of these limits. maxTenantSeconds is its work at the heavy rate, and is
 	// below the delay of a client's hedge. It applies during contention, from minTenantCallCount calls on.
-	maxTenantCallCount = 1024
 	minTenantCallCount = 16
-	maxTenantWork      = minHeavyRate / 2
+	maxTenantSeconds   = 0.5
 	maxTenantBytes     = 4 << 20
 	maxTotalBytes      = 8 << 20
 	// MaxQueueDuration is how long a transaction waits before it is refused.
 	MaxQueueDuration = 5 * time.Second
+	// feedbackDelay is the time from the execution of a transaction until its backlog is a sustained pressure.
+	feedbackDelay = 600 * time.Millisecond
 	// pacingInterval is the least pause of paced transactions, so that they share Raft batches and deltas.
 	pacingInterval = 5 * time.Millisecond
 )
@@ -57,7 +59,7 @@ type Request[Item any] struct {
 	// Done is closed if the caller has left.
 	Done <-chan struct{}
 
-	deadline time.Time
+	deadline, startedAt time.Time
 	// jitter is the work by which it starts later than the shared account allows.
 	jitter float64
 }
@@ -93,13 +95,14 @@ type Config[Item any] struct {
 	// Start must lead to one call of FinishQueued for each request.
 	Start  func([]*Request[Item])
 	Refuse func(*Request[Item])
-	// GetBacklog returns how far the switches are behind the log.
-	GetBacklog func() time.Duration
+	// GetMeasurements is called once per sample.
+	GetMeasurements func() Measurements
 }
 
 type tenant[Item any] struct {
 	account account
-	// sampledWork is its part of loadEstimator.lightWork in the current sample.
+	fanOut  fanOutMeter
+	// sampledWork is its part of loadEstimator.sampledLightWork in the current sample.
 	sampledWork int
 	// virtualTime is the work that it has started from its queue, on the clock of Scheduler.virtualTime.
 	virtualTime             int64
@@ -120,14 +123,18 @@ type Scheduler[Item any] struct {
 	waiting     tenantHeap[Item]
 	queuedCount int
 	virtualTime int64
-	// startedCount and startedWork are of the requests that have left a queue and not finished.
+	// startedCount and startedWork, which is log work, are of the requests that have left a queue and not finished.
 	startedCount, startedWork int
 	// admittedOperationCount is of the requests that are AdmittedToWindow and have not finished.
 	admittedOperationCount int
 	// heavyAccount is charged for the work of all heavy tenants.
 	heavyAccount account
-	load         loadEstimator
-	isStopped    bool
+	// feedbackEnd is when the backlog of the last large transaction shows, and feedbackClock the heavy clock at that time.
+	feedbackEnd   time.Time
+	feedbackClock float64
+	load          loadEstimator
+	gauge         pressureGauge
+	isStopped     bool
 	// clusterBacklog and servingControllerCount are from SetClusterBacklogs.
 	clusterBacklog         time.Duration
 	servingControllerCount int
@@ -137,8 +144,7 @@ type Scheduler[Item any] struct {
 func NewScheduler[Item any](config Config[Item]) *Scheduler[Item] {
 	return &Scheduler[Item]{
 		config: config, wake: make(chan struct{}, 1), tenants: map[Key]*tenant[Item]{},
-		// Until the log shows otherwise, there may be light tenants.
-		load: loadEstimator{contendedFor: contentionTimeout, rateFactor: 1, heavyClock: minHeavyRate, advancedAt: time.Now()},
+		load: newLoadEstimator(),
 	}
 }
 
@@ -161,7 +167,7 @@ func (s *Scheduler[Item]) GetQueuedCount() int {
 	return s.queuedCount
 }
 
-// IsRateLimited reports whether light tenants or a recent backlog limit the heavy tenants.
+// IsRateLimited reports whether light tenants or a recent shortage limit the heavy tenants.
 func (s *Scheduler[Item]) IsRateLimited() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -180,9 +186,9 @@ func (s *Scheduler[Item]) IsFull(key Key) bool {
 // within a logarithmic factor of them, and no tenant can exclude another.
 func (s *Scheduler[Item]) isFull(owner *tenant[Item]) bool {
 	tenantCount := max(1, len(s.waiting))
-	return len(owner.queue) >= min(maxTenantCallCount, max(1, s.config.MaxQueuedCalls/tenantCount)) ||
+	return len(owner.queue) >= max(1, s.config.MaxQueuedCalls/tenantCount) ||
 		owner.queuedBytes >= min(maxTenantBytes, max(1, maxTotalBytes/tenantCount)) ||
-		s.load.contendedFor > 0 && owner.queuedWork >= maxTenantWork && len(owner.queue) >= minTenantCallCount
+		s.load.contendedFor > 0 && float64(owner.queuedWork) >= max(s.load.heavyRate, minLogRate)*maxTenantSeconds && len(owner.queue) >= minTenantCallCount
 }
 
 func (s *Scheduler[Item]) getTenant(key Key) *tenant[Item] {
@@ -206,7 +212,7 @@ func (s *Scheduler[Item]) chargeHeavyTenants(paidAt *float64, work int, creditDu
 	if !s.load.isRateLimited() {
 		return
 	}
-	clock, rate := s.load.heavyClock, s.load.getHeavyRate()
+	clock, rate := s.load.heavyClock, max(s.load.heavyRate, minLogRate)
 	charged := max(*paidAt, clock-rate*creditDuration.Seconds()) + min(float64(work), rate*maxDebtSeconds)
 	*paidAt = min(charged, clock+rate*MaxQueueDuration.Seconds())
 }
@@ -240,8 +246,8 @@ func (s *Scheduler[Item]) Submit(request Request[Item]) Decision {
 	queued := request // Only a queued request is allocated.
 	queued.deadline = now.Add(MaxQueueDuration)
 	// All controllers see the shared debt end at once. With jitter, the first large request reaches the log before the others start.
-	if work >= contendedLimits.window {
-		queued.jitter = rand.Float64() * min(float64(work), minHeavyRate) / 4
+	if work >= minWindow {
+		queued.jitter = rand.Float64() * min(float64(work), minLogRate) / 4
 	}
 	owner.queue, owner.isHeavy = append(owner.queue, &queued), true
 	s.changeQueueSize(owner, &queued, 1)
@@ -256,16 +262,23 @@ func (s *Scheduler[Item]) RecordExecutions(executions ...Execution) {
 	s.load.advanceClocks(now)
 	for _, execution := range executions {
 		execution.Cost.EntryCount += execution.LocalEntryCount * max(1, s.servingControllerCount)
-		owner, work := s.getTenant(execution.Key), execution.Cost.getWork()
+		owner := s.getTenant(execution.Key)
+		work := execution.Cost.getWork() + owner.fanOut.addExecution(now, execution.Cost)
 		if !execution.IsUpload && s.chargeTenant(owner, &owner.account.executed, work) && !owner.isHeavy {
 			sampledWork := min(work, maxSampledWork-owner.sampledWork)
 			owner.sampledWork += sampledWork
-			s.load.lightWork.count += sampledWork
+			s.load.sampledLightWork.count += sampledWork
+			s.load.lightWork.count += work
 			// A flood of new names is heavy under the keys of its callers, which the log does not have.
 			if execution.Key.Tenant != 0 {
 				s.load.lightTransactions.count++
 			}
 			continue
+		}
+		s.load.heavyWork.count += work
+		s.load.heavyLogWork.count += execution.Cost.getLogWork()
+		if entryWork := execution.Cost.EntryCount / entriesPerWork; entryWork >= minWindow {
+			s.feedbackEnd = now.Add(min(convertToDuration(float64(entryWork), minLogRate), feedbackDelay))
 		}
 		// The credit covers the time between a start and its execution.
 		s.chargeHeavyTenants(&s.heavyAccount.executed, work, 4*pacingInterval)
@@ -286,10 +299,14 @@ func (s *Scheduler[Item]) FinishAdmitted(cost Cost) {
 }
 
 // FinishQueued ends a request that Config.Start received.
-func (s *Scheduler[Item]) FinishQueued(cost Cost) {
+func (s *Scheduler[Item]) FinishQueued(request *Request[Item], isCommitted bool) {
+	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.startedCount, s.startedWork = s.startedCount-1, s.startedWork-cost.getWork()
+	s.startedCount, s.startedWork = s.startedCount-1, s.startedWork-request.Cost.getLogWork()
+	if isCommitted && request.Cost.OperationCount <= maxSmallOperationCount {
+		s.load.commitLatency.addSample(now, now.Sub(request.startedAt))
+	}
 	if len(s.waiting) > 0 {
 		wait.Signal(s.wake)
 	}
@@ -299,16 +316,20 @@ func (s *Scheduler[Item]) FinishQueued(cost Cost) {
 func (s *Scheduler[Item]) Run(ctx context.Context) {
 	nextSample := time.Now().Add(sampleInterval)
 	for {
-		now, isStopped, backlog := time.Now(), ctx.Err() != nil, s.config.GetBacklog()
+		now, isStopped := time.Now(), ctx.Err() != nil
+		isSampleDue, measured := isStopped || !now.Before(nextSample), Measurements{}
+		if isSampleDue {
+			measured = s.config.GetMeasurements()
+		}
 		s.mutex.Lock()
 		s.isStopped = isStopped
 		s.load.advanceClocks(now)
 		var refused []*Request[Item]
-		if isStopped || !now.Before(nextSample) {
-			s.load.addSample(now.Sub(nextSample)+sampleInterval, max(backlog, s.clusterBacklog))
+		if isSampleDue {
+			s.addSample(now, now.Sub(nextSample)+sampleInterval, measured)
 			refused, nextSample = s.sweepTenants(now), now.Add(sampleInterval)
 		}
-		started, delay := s.takeDueRequests()
+		started, delay := s.takeDueRequests(now)
 		s.mutex.Unlock()
 		for _, request := range refused {
 			s.config.Refuse(request)
@@ -323,24 +344,37 @@ func (s *Scheduler[Item]) Run(ctx context.Context) {
 	}
 }
 
+func (s *Scheduler[Item]) addSample(now time.Time, elapsed time.Duration, measured Measurements) {
+	measured.DeliveryDelay = max(measured.DeliveryDelay, s.clusterBacklog)
+	s.load.sampleMeters(elapsed)
+	s.gauge.addSample(now, elapsed, measured, s.load.contendedFor > 0)
+	s.load.adjustLimits(&s.gauge)
+}
+
 // takeDueRequests returns the requests that the window and the rate admit, and when to call it again.
-func (s *Scheduler[Item]) takeDueRequests() (due []*Request[Item], delay time.Duration) {
+func (s *Scheduler[Item]) takeDueRequests(now time.Time) (due []*Request[Item], delay time.Duration) {
 	if !s.load.isRateLimited() {
 		s.heavyAccount = account{}
 	}
-	window, rate := s.load.getHeavyLimits().window, s.load.getPacedRate()
+	window, rate := s.load.getWindow(), s.load.heavyRate
 	for len(s.waiting) > 0 && s.startedWork < window && s.startedCount < max(1, s.config.MaxQueuedCalls) {
 		owner := s.waiting[0]
 		request := owner.queue[0]
-		// A batch starts without a debt, and ends at a debt of pacingInterval.
 		debt := max(s.heavyAccount.estimated, s.heavyAccount.executed+request.jitter) - s.load.heavyClock
 		work := request.Cost.getWork()
-		// The debt of a large transaction may be paid before its backlog shows, so the next one pays in advance.
-		if s.load.hasBacklog && work >= contendedLimits.window {
-			debt += min(float64(work), minHeavyRate)
+		// One large step can overload the switches. The next one waits until that would show, and if it does, pays in advance.
+		if work >= minWindow && s.load.isRateLimited() {
+			if now.Before(s.feedbackEnd) {
+				s.feedbackClock = s.load.heavyClock
+				return due, s.feedbackEnd.Sub(now)
+			} else if s.load.isShort {
+				debt = max(debt, s.feedbackClock-s.load.heavyClock+min(float64(work), minLogRate*maxDebtSeconds))
+			}
 		}
-		if delay := convertToDuration(debt, rate); s.load.isRateLimited() && (delay > pacingInterval || delay > 0 && len(due) == 0) {
-			return due, delay
+		// A batch starts without a debt. It ends at a debt of pacingInterval, or of the deltas that it shares.
+		batchWork := max(rate*pacingInterval.Seconds(), float64(request.Cost.getFanOutWork()))
+		if s.load.isRateLimited() && (debt > batchWork || debt >= 1 && len(due) == 0) {
+			return due, convertToDuration(debt, rate)
 		}
 		owner.queue[0], owner.queue = nil, owner.queue[1:]
 		s.changeQueueSize(owner, request, -1)
@@ -350,9 +384,10 @@ func (s *Scheduler[Item]) takeDueRequests() (due []*Request[Item], delay time.Du
 		} else {
 			heap.Fix(&s.waiting, 0)
 		}
-		s.startedCount, s.startedWork = s.startedCount+1, s.startedWork+work
+		s.startedCount, s.startedWork = s.startedCount+1, s.startedWork+request.Cost.getLogWork()
 		s.chargeHeavyTenants(&s.heavyAccount.estimated, work, pacingInterval) // The credit covers the timer's delay.
-		due = append(due, request)
+		s.load.startedLogWork.count += request.Cost.getLogWork()
+		request.startedAt, due = now, append(due, request)
 	}
 	return due, sampleInterval
 }

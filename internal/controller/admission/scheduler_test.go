@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,12 +16,18 @@ import (
 const (
 	commitLatency = 3 * time.Millisecond
 	// logCapacity is the work per second that the simulated log executes.
-	logCapacity    = 250_000
-	lightTenant    = 1000
+	logCapacity = 250_000
+	lightTenant = 1000
+	// lightWorkRate is that of startLightLoad.
+	lightWorkRate  = 9000
 	warmUpDuration = 2 * time.Second
 )
 
-var smallCost, largeCost = Cost{OperationCount: 1}, Cost{OperationCount: 2000}
+var (
+	smallCost, largeCost = Cost{OperationCount: 1}, Cost{OperationCount: 2000}
+	// wideCost is that of a port of a tenant that is on every hypervisor.
+	wideCost = Cost{OperationCount: 1, SwitchCount: 4000, EntryCount: 4000}
+)
 
 // outcome receives whether a transaction was applied.
 type outcome = chan bool
@@ -33,12 +40,20 @@ type testCluster struct {
 	measureFrom time.Time
 	// executedCosts has the tenants whose transactions cost other than their estimates.
 	executedCosts map[uint32]Cost
-	backlog       time.Duration
+	// backlog is a delivery delay that no load causes.
+	backlog time.Duration
+	// switchCapacity, unless it is 0, is the entries per second that all switches write, in order.
+	switchCapacity float64
+	latency        time.Duration
 
-	mutex       sync.Mutex
-	idleAt      time.Time
-	appliedWork map[uint32]int
-	maxLatency  map[uint32]time.Duration
+	mutex                  sync.Mutex
+	idleAt, switchesIdleAt time.Time
+	// busyDuration is the time that the log needs for all that it has been given.
+	busyDuration time.Duration
+	appliedWork  map[uint32]int
+	maxLatency   map[uint32]time.Duration
+	// deliveryDelays has the queue of the switches at the end of each recordLatency.
+	deliveryDelays []time.Duration
 }
 
 // runCluster runs the callers that start adds for warmUpDuration, and measures them for duration.
@@ -47,14 +62,14 @@ func runCluster(t *testing.T, controllerCount int, duration time.Duration, start
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), warmUpDuration+duration)
 		defer cancel()
-		c = &testCluster{ctx: ctx, measureFrom: time.Now().Add(warmUpDuration), appliedWork: map[uint32]int{}, maxLatency: map[uint32]time.Duration{}}
+		c = &testCluster{ctx: ctx, latency: commitLatency, measureFrom: time.Now().Add(warmUpDuration), appliedWork: map[uint32]int{}, maxLatency: map[uint32]time.Duration{}}
 		for index := range controllerCount {
 			c.schedulers = append(c.schedulers, NewScheduler(Config[outcome]{
-				MaxQueuedCalls: 256, GetBacklog: func() time.Duration { return c.backlog },
+				MaxQueuedCalls: 2048, GetMeasurements: c.newMeasurer(),
 				Refuse: func(request *Request[outcome]) { request.Item <- false },
 				Start: func(requests []*Request[outcome]) {
 					for _, request := range requests {
-						c.commitRequest(request, func() { c.schedulers[index].FinishQueued(request.Cost) })
+						c.commitRequest(request, func() { c.schedulers[index].FinishQueued(request, true) })
 					}
 				},
 			}))
@@ -73,6 +88,21 @@ func runCluster(t *testing.T, controllerCount int, duration time.Duration, start
 	return c
 }
 
+func (c *testCluster) newMeasurer() func() Measurements {
+	var measuredDuration time.Duration
+	return func() Measurements {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		queued := max(0, time.Until(c.idleAt))
+		busyDuration := c.busyDuration - queued - measuredDuration
+		measuredDuration += busyDuration
+		return Measurements{
+			BatchSeconds: busyDuration.Seconds(), SquaredBatchSeconds: queued.Seconds() * sampleInterval.Seconds(),
+			DeliveryDelay: max(c.backlog, time.Until(c.switchesIdleAt)),
+		}
+	}
+}
+
 func (c *testCluster) commitRequest(request *Request[outcome], finish func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -80,11 +110,15 @@ func (c *testCluster) commitRequest(request *Request[outcome], finish func()) {
 		c.idleAt = now
 	}
 	cost := cmp.Or(c.executedCosts[request.Key.Tenant], request.Cost)
-	c.idleAt = c.idleAt.Add(convertToDuration(float64(transactionWork+cost.OperationCount), logCapacity))
+	duration := convertToDuration(float64(cost.getLogWork()), logCapacity)
+	c.idleAt, c.busyDuration = c.idleAt.Add(duration), c.busyDuration+duration
 	if c.idleAt.After(c.measureFrom) && c.ctx.Err() == nil {
 		c.appliedWork[request.Key.Tenant] += cost.getWork()
 	}
-	time.AfterFunc(time.Until(c.idleAt)+commitLatency, func() {
+	if c.switchCapacity > 0 {
+		c.switchesIdleAt = time.Now().Add(max(0, time.Until(c.switchesIdleAt)) + convertToDuration(float64(cost.EntryCount), c.switchCapacity))
+	}
+	time.AfterFunc(time.Until(c.idleAt)+c.latency, func() {
 		for _, scheduler := range c.schedulers {
 			scheduler.RecordExecutions(Execution{Key: request.Key, Cost: cost})
 		}
@@ -129,6 +163,7 @@ func (c *testCluster) recordLatency(group, tenant uint32, cost Cost) {
 	defer c.mutex.Unlock()
 	if sent.After(c.measureFrom) && c.ctx.Err() == nil {
 		c.maxLatency[group] = max(c.maxLatency[group], latency)
+		c.deliveryDelays = append(c.deliveryDelays, max(0, time.Until(c.switchesIdleAt)))
 	}
 }
 
@@ -142,6 +177,75 @@ func (c *testCluster) startLightLoad() {
 			}
 		})
 	}
+}
+
+// startOpenLoop sends the transactions of tenant at a constant rate, and records their latency.
+func (c *testCluster) startOpenLoop(tenant uint32, perSecond int, cost Cost) {
+	c.tasks.Go(func() {
+		for ticks := time.Tick(time.Second / time.Duration(perSecond)); c.ctx.Err() == nil; <-ticks {
+			c.tasks.Go(func() { c.recordLatency(tenant, tenant, cost) })
+		}
+	})
+}
+
+func (c *testCluster) getDeliveryDelay(percentile int) time.Duration {
+	slices.Sort(c.deliveryDelays)
+	return c.deliveryDelays[len(c.deliveryDelays)*percentile/100]
+}
+
+func TestLargeTenantIsNotDelayedWhileNoResourceIsShort(t *testing.T) {
+	for _, perSecond := range []int{1000, 10_000} {
+		for _, latency := range []time.Duration{commitLatency, 60 * time.Millisecond} {
+			c := runCluster(t, 1, 2*time.Second, func(c *testCluster) {
+				c.latency, c.switchCapacity = latency, 100e6
+				c.startLightLoad()
+				c.startOpenLoop(1, perSecond, wideCost)
+			})
+			assert.Less(t, c.maxLatency[1], latency+5*time.Millisecond, "%d per second, latency %v", perSecond, latency)
+		}
+	}
+}
+
+func TestShortageOfAFailoverDoesNotDelayALargeTenant(t *testing.T) {
+	c := runCluster(t, 1, 3*time.Second, func(c *testCluster) {
+		c.startLightLoad()
+		c.startOpenLoop(1, 1000, wideCost)
+		for _, step := range []struct{ at, backlog time.Duration }{{2500 * time.Millisecond, 60 * time.Millisecond}, {3 * time.Second, 0}} {
+			time.AfterFunc(step.at, func() {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.backlog = step.backlog
+			})
+		}
+	})
+	assert.Less(t, c.maxLatency[1], 10*time.Millisecond)
+}
+
+func TestDistantSwitchesAreNoShortage(t *testing.T) {
+	c := runCluster(t, 1, 2*time.Second, func(c *testCluster) {
+		c.backlog = 45 * time.Millisecond
+		c.startLightLoad()
+		c.startOpenLoop(1, 1000, wideCost)
+	})
+	assert.Less(t, c.maxLatency[1], 10*time.Millisecond)
+}
+
+func TestManyMediumTenantsThatOverloadTheSwitchesAreSlowed(t *testing.T) {
+	const seconds, tenantCount = 5, 40
+	c := runCluster(t, 1, seconds*time.Second, func(c *testCluster) {
+		c.switchCapacity, c.measureFrom = 150_000*entriesPerWork, c.measureFrom.Add(2*time.Second)
+		c.startLightLoad()
+		for tenant := range uint32(tenantCount) {
+			c.tasks.Go(func() {
+				// Each is within baseAllowance.
+				for ticks := time.Tick(20 * time.Millisecond); c.ctx.Err() == nil; <-ticks {
+					c.tasks.Go(func() { c.applyTransaction(0, 1+tenant, Cost{OperationCount: 1, EntryCount: 64_000}) })
+				}
+			})
+		}
+	})
+	assert.Less(t, c.maxLatency[lightTenant], 10*time.Millisecond)
+	assert.Less(t, c.getDeliveryDelay(99), severePressure*maxDeliveryDelay*2)
 }
 
 func TestLoneTenantGetsTheWholeLog(t *testing.T) {
@@ -161,16 +265,21 @@ func TestFloodThroughEveryControllerLeavesOthersTheirLatency(t *testing.T) {
 			}
 		})
 		assert.Less(t, c.maxLatency[lightTenant], 20*time.Millisecond, name)
-		assert.InDelta(t, minHeavyRate*seconds, c.appliedWork[1], 0.3*minHeavyRate*seconds, name)
+		assert.Greater(t, c.appliedWork[1], logCapacity*seconds/2, name)
 	}
 }
 
-func TestFloodOnAnotherControllerIsLimited(t *testing.T) {
-	c := runCluster(t, 2, 10*time.Second, func(c *testCluster) {
-		c.startLightLoad()
-		c.startFlood(1, 1, 400, smallCost)
-	})
-	assert.InEpsilon(t, minHeavyRate*10, c.appliedWork[1], 0.3)
+func TestFloodOnAnotherControllerGetsTheCapacityOfTheSwitches(t *testing.T) {
+	const seconds = 20
+	for _, perSecond := range []int{1000, 8000} {
+		c := runCluster(t, 2, seconds*time.Second, func(c *testCluster) {
+			c.switchCapacity, c.measureFrom = float64(perSecond*wideCost.EntryCount), c.measureFrom.Add(seconds*time.Second/2)
+			c.startLightLoad()
+			c.startFlood(1, 1, 400, wideCost)
+		})
+		assert.Greater(t, c.appliedWork[1], wideCost.getWork()*perSecond*seconds/2/2, "%d per second", perSecond)
+		assert.Less(t, c.getDeliveryDelay(99), 3*maxDeliveryDelay, "%d per second", perSecond)
+	}
 }
 
 func TestHeavyTenantsShareByWork(t *testing.T) {
@@ -178,7 +287,7 @@ func TestHeavyTenantsShareByWork(t *testing.T) {
 		c.startLightLoad()
 		c.startFlood(0, 1, 500, smallCost)
 		c.startFlood(0, 2, 4, largeCost)
-		c.startFlood(0, 3, 50, Cost{OperationCount: 1, SwitchCount: 4000})
+		c.startFlood(0, 3, 50, Cost{OperationCount: 1, EntryCount: 64_000})
 	})
 	assert.InEpsilon(t, c.appliedWork[1], c.appliedWork[2], 0.15)
 	assert.InEpsilon(t, c.appliedWork[1], c.appliedWork[3], 0.15)
@@ -188,11 +297,11 @@ func TestTenantPaysForItsExecutedCostAndNotItsEstimate(t *testing.T) {
 	const seconds = 20
 	for name, executed := range map[string]Cost{"operations": {OperationCount: 500}, "entries": {OperationCount: 1, EntryCount: 200_000}} {
 		c := runCluster(t, 3, seconds*time.Second, func(c *testCluster) {
-			c.executedCosts = map[uint32]Cost{1: executed}
+			c.executedCosts, c.backlog = map[uint32]Cost{1: executed}, time.Second
 			c.startLightLoad()
 			c.startFlood(1, 1, 8, smallCost)
 		})
-		assert.InDelta(t, minHeavyRate*seconds, c.appliedWork[1], 0.3*minHeavyRate*seconds, name)
+		assert.InEpsilon(t, lightWorkRate/2*seconds, c.appliedWork[1], 0.3, name)
 	}
 }
 
@@ -206,8 +315,9 @@ func TestFloodsOfSeveralTenantsShareOneRate(t *testing.T) {
 			}
 		})
 		assert.Less(t, c.maxLatency[lightTenant], 10*time.Millisecond, "%d tenants", tenantCount)
+		assert.Greater(t, c.appliedWork[1], logCapacity/2*seconds/int(tenantCount), "%d tenants", tenantCount)
 		for tenant := range tenantCount {
-			assert.InEpsilon(t, minHeavyRate*seconds/tenantCount, c.appliedWork[1+tenant], 0.3, "%d tenants", tenantCount)
+			assert.InEpsilon(t, c.appliedWork[1], c.appliedWork[1+tenant], 0.3, "%d tenants", tenantCount)
 		}
 	}
 }
@@ -223,8 +333,8 @@ func TestBacklogSlowsHeavyTenantsOnlyAndStarvesNone(t *testing.T) {
 			c.startFlood(0, 1, 400, smallCost)
 		})
 		assert.Less(t, c.maxLatency[lightTenant], 10*time.Millisecond)
-		assert.Greater(t, float64(c.appliedWork[1]), minHeavyRate*minRateFactor*seconds/2)
-		assert.Less(t, float64(c.appliedWork[1]), maxHeavyRate*minRateFactor*seconds*1.1)
+		assert.Greater(t, float64(c.appliedWork[1]), minLogRate*minRateFactor*seconds/2)
+		assert.Less(t, float64(c.appliedWork[1]), initialHeavyRate*minRateFactor*seconds*1.1)
 	}
 }
 
@@ -234,11 +344,11 @@ func TestLargeTransactionWaitsForTheBacklogOfThePreviousOne(t *testing.T) {
 		createdAt, startTimes := time.Now(), make(chan time.Duration, 1)
 		scheduler := NewScheduler(Config[int]{
 			MaxQueuedCalls: 2, Start: func([]*Request[int]) { startTimes <- time.Since(createdAt) },
-			GetBacklog: func() time.Duration {
+			GetMeasurements: func() Measurements {
 				if elapsed := time.Since(createdAt); elapsed > backlogStart && elapsed < backlogEnd {
-					return elapsed
+					return Measurements{DeliveryDelay: elapsed}
 				}
-				return 0
+				return Measurements{}
 			},
 		})
 		go scheduler.Run(t.Context())
@@ -255,13 +365,13 @@ func TestQueuedRequestIsRefusedAtItsDeadlineOrWhenItsCallerLeaves(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		started, refused := time.Now(), make(chan string, 2)
 		scheduler := NewScheduler(Config[string]{
-			MaxQueuedCalls: 2, GetBacklog: func() time.Duration { return 0 }, Start: func([]*Request[string]) {},
+			MaxQueuedCalls: 2, GetMeasurements: func() Measurements { return Measurements{} }, Start: func([]*Request[string]) {},
 			Refuse: func(request *Request[string]) { refused <- request.Item },
 		})
 		go scheduler.Run(t.Context())
 		submit := func(name string, done <-chan struct{}) Decision {
 			defer synctest.Wait()
-			return scheduler.Submit(Request[string]{Item: name, Key: Key{Tenant: 1}, Cost: Cost{OperationCount: idleLimits.window}, Done: done})
+			return scheduler.Submit(Request[string]{Item: name, Key: Key{Tenant: 1}, Cost: Cost{OperationCount: maxWindow}, Done: done})
 		}
 		left := make(chan struct{})
 		require.Equal(t, []Decision{Queued, Queued, Queued, Refused},
@@ -276,7 +386,7 @@ func TestQueuedRequestIsRefusedAtItsDeadlineOrWhenItsCallerLeaves(t *testing.T) 
 }
 
 func TestTenantWithinItsAllowanceRecoversFromABurstDuringABacklog(t *testing.T) {
-	wideCost := Cost{OperationCount: 1, SwitchCount: 4000}
+	wideCost := Cost{OperationCount: 1, EntryCount: 64_000}
 	c := runCluster(t, 1, 10*time.Second, func(c *testCluster) {
 		c.backlog, c.measureFrom = time.Second, c.measureFrom.Add(5*time.Second)
 		c.startLightLoad()

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -31,9 +30,10 @@ type Config struct {
 	WaitForRead func(context.Context) error
 	// GetReplicaLag is consensus.Node.GetReplicaLag.
 	GetReplicaLag func() consensus.ReplicaLag
-	// MaxQueuedCalls and GetBacklog are those of admission.Config.
+	// MaxQueuedCalls is that of admission.Config.
 	MaxQueuedCalls int
-	GetBacklog     func() time.Duration
+	// GetBacklog returns admission.Measurements.DeliveryDelay.
+	GetBacklog func() time.Duration
 }
 
 // Pipeline is safe for concurrent use.
@@ -41,32 +41,20 @@ type Pipeline struct {
 	// Scheduler must be given the executions of Config.Machine.
 	Scheduler *admission.Scheduler[*Transaction]
 
-	config          Config
-	committer       *committer
-	preflightGate   *apiserver.Gate
-	maxRequestBytes int64
-	// excessLimiter admits the transactions while the recorded outcomes are a third above maxRequestBytes.
-	excessLimiter *rate.Limiter
+	config        Config
+	committer     *committer
+	preflightGate *apiserver.Gate
+	outcomes      *outcomeLimiter
 }
-
-// defaultMaxRequestBytes holds the outcomes of 20,000 successful transactions a second.
-const defaultMaxRequestBytes = 384 << 20
-
-// maxExcessRate is the rate of Pipeline.excessLimiter. It is not 0, because only log entries evict outcomes, 16 each.
-// 20 controllers at this rate record as much as defaultMaxRequestBytes holds.
-const (
-	maxExcessRate  = 1000
-	maxExcessBurst = 250
-)
 
 type queuedCommit = admission.Request[*Transaction]
 
 // NewPipeline returns a pipeline whose transactions finish while Run runs.
 func NewPipeline(config Config) *Pipeline {
 	p := &Pipeline{config: config, committer: newCommitter(config.StartProposals), preflightGate: apiserver.NewGate("large transactions", 1)}
-	p.maxRequestBytes, p.excessLimiter = defaultMaxRequestBytes, rate.NewLimiter(maxExcessRate, maxExcessBurst)
+	p.outcomes = newOutcomeLimiter(defaultOutcomeLimits)
 	p.Scheduler = admission.NewScheduler(admission.Config[*Transaction]{
-		MaxQueuedCalls: config.MaxQueuedCalls, GetBacklog: p.getBacklog, Start: p.startQueued,
+		MaxQueuedCalls: config.MaxQueuedCalls, GetMeasurements: p.getMeasurements, Start: p.startQueued,
 		Refuse: func(refused *queuedCommit) { refuseTransaction(refused.Item) },
 	})
 	return p
@@ -89,7 +77,7 @@ func (p *Pipeline) CommitCommand(ctx context.Context, command *intent.Command, r
 // PrepareTransaction validates and encodes request, after it has set a missing request_id and expiry.
 // Once the transaction is submitted, finish gets its outcome, and must not block.
 func (p *Pipeline) PrepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, charge Charge, finish func(version uint64, err error)) (*Transaction, error) {
-	if p.Scheduler.IsFull(charge.key) || p.config.Machine.GetRequestBytes() > p.maxRequestBytes*4/3 && !p.excessLimiter.Allow() {
+	if p.Scheduler.IsFull(charge.key) || !p.outcomes.admitOutcome(p.config.Machine.GetRequestBytes()) {
 		return nil, charge.refusal
 	}
 	isRetriable := apiserver.IsRetriable(request)
@@ -138,13 +126,13 @@ func (p *Pipeline) NewIssuedAt() *timestamppb.Timestamp {
 	return timestamppb.Now()
 }
 
-// getBacklog counts recorded outcomes above maxRequestBytes as a backlog, which slows the heavy tenants. It
-// must not stop them: only log entries evict outcomes.
-func (p *Pipeline) getBacklog() time.Duration {
-	if p.config.Machine.GetRequestBytes() > p.maxRequestBytes {
-		return intent.RequestRetention
+func (p *Pipeline) getMeasurements() admission.Measurements {
+	machine := p.config.Machine
+	batchSeconds, squaredBatchSeconds := machine.TakeBatchSeconds()
+	return admission.Measurements{
+		BatchSeconds: batchSeconds, SquaredBatchSeconds: squaredBatchSeconds, ReplicaBacklog: p.config.GetReplicaLag().Backlog, DeliveryDelay: p.config.GetBacklog(),
+		OutcomePressure: p.outcomes.measurePressure(machine.GetRequestBytes(), machine.GetRecordedRequestCount()),
 	}
-	return p.config.GetBacklog()
 }
 
 // EncodeTransaction returns the command for request, unless request is invalid in every state.
@@ -203,7 +191,11 @@ func (p *Pipeline) CommitTransaction(transaction *Transaction) (version uint64, 
 func (p *Pipeline) startQueued(requests []*queuedCommit) {
 	transactions := make([]*Transaction, len(requests))
 	for index, request := range requests {
-		request.Item.runBeforeFinish(func() { p.Scheduler.FinishQueued(request.Cost) })
+		finish := request.Item.finish
+		request.Item.finish = func(version uint64, err error) {
+			p.Scheduler.FinishQueued(request, err == nil)
+			finish(version, err)
+		}
 		transactions[index] = request.Item
 	}
 	p.startTransactions(transactions...)

@@ -120,21 +120,43 @@ func TestRequestInFlightDependsOnNoClockBelowFeatureVersion4(t *testing.T) {
 func TestRecordedOutcomesLimitTheHeavyTenantsRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLocalLog(t, intent.FeatureVersion3, 0)
-		l.maxRequestBytes = 5_000
+		l.outcomes = newOutcomeLimiter(outcomeLimits{burstBytes: 50_000, sustainedRate: 100, maxBytes: 1 << 30})
 		go l.Run(t.Context(), nil)
-		isRateLimitedAfter := func(transactionCount int) bool {
-			for range transactionCount {
+		isRateLimitedAfter := func(perSecond int, duration time.Duration) bool {
+			for range int(duration.Seconds()) * perSecond {
+				time.Sleep(time.Second / time.Duration(perSecond))
 				l.commitGroup("")
 			}
-			time.Sleep(5 * time.Second)
 			return l.Scheduler.IsRateLimited()
 		}
-		require.False(t, isRateLimitedAfter(10))
-		require.True(t, isRateLimitedAfter(200))
-		for range 60 {
-			isRateLimitedAfter(1)
+		require.False(t, isRateLimitedAfter(150, 2*time.Second), "a burst")
+		require.True(t, isRateLimitedAfter(108, 3*time.Second))
+		require.False(t, isRateLimitedAfter(50, 5*time.Second))
+	})
+}
+
+func TestRecordedOutcomesHaveNoCliff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordBytes, scale, offeredRate = 100, 100, 100_000
+		limits := defaultOutcomeLimits
+		limits.sustainedRate /= scale
+		limiter := newOutcomeLimiter(limits)
+		var counts []int // The outcomes of each second, each of which stands for scale.
+		byteCount, retentionSeconds := int64(0), int(intent.RequestRetention.Seconds())+3
+		for second := range 3 * retentionSeconds {
+			counts = append(counts, 0)
+			for range offeredRate / scale {
+				time.Sleep(time.Second * scale / offeredRate)
+				if limiter.admitOutcome(byteCount) {
+					counts[second], byteCount = counts[second]+1, byteCount+recordBytes*scale
+				}
+			}
+			require.Greater(t, counts[second]*scale, 50_000, "second %d", second)
+			require.LessOrEqual(t, byteCount, limits.maxBytes)
+			if second >= retentionSeconds {
+				byteCount -= int64(counts[second-retentionSeconds]) * recordBytes * scale
+			}
 		}
-		require.False(t, isRateLimitedAfter(0), "the outcomes have expired")
 	})
 }
 
@@ -163,7 +185,8 @@ func TestRejectionMarkerKeepsTheCallerAndTheExpiry(t *testing.T) {
 func TestRecordedOutcomesOfManyLightTenantsAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLocalLog(t, intent.FeatureVersion4, 0)
-		l.maxRequestBytes = 5_000
+		const maxBytes = 5_000
+		l.outcomes.limits.maxBytes = maxBytes
 		go l.Run(t.Context(), nil)
 		tenantCount := 0
 		// commitBurst returns the number of refusals.
@@ -184,11 +207,11 @@ func TestRecordedOutcomesOfManyLightTenantsAreBounded(t *testing.T) {
 			return refusalCount
 		}
 		commitBurst(1_000)
-		require.Less(t, l.config.Machine.GetRequestBytes(), 10*l.maxRequestBytes, "the recorded outcomes keep growing")
+		require.Less(t, l.config.Machine.GetRequestBytes(), int64(10*maxBytes), "the recorded outcomes keep growing")
 		for range 70 {
 			time.Sleep(5 * time.Second)
 			require.Zero(t, commitBurst(1), "some transactions must pass, and evict the outcomes")
 		}
-		require.Less(t, l.config.Machine.GetRequestBytes(), l.maxRequestBytes)
+		require.Less(t, l.config.Machine.GetRequestBytes(), int64(maxBytes))
 	})
 }

@@ -49,6 +49,7 @@ type entryGroup struct {
 // cluster's write rate. For more than one group, the other two stages
 // therefore run on goroutines of their own. See journal/log-execution.md.
 func (m *Machine) Apply(entries []consensus.Entry) [][]byte {
+	defer m.recordBatch(time.Now())
 	results := make([][]byte, 0, len(entries))
 	first := &m.groups[0]
 	m.mutex.Lock()

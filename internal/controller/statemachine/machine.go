@@ -26,7 +26,10 @@ type Machine struct {
 	transactionCount, speculationHitCount, speculationMissCount atomic.Uint64
 	// requestBytes and attemptExpiry are State.EstimateRequestBytes and State.GetAttemptExpiry.
 	requestBytes, attemptExpiry atomic.Int64
-	incarnationVersion          atomic.Uint64
+	recordedRequestCount        atomic.Uint32
+	// These sum the durations of the calls of Apply, and their squares.
+	batchMicroseconds, squaredBatchMicroseconds atomic.Int64
+	incarnationVersion                          atomic.Uint64
 	// savedVersions has the view.DeletionHistory.ConfirmedVersions of the last checkpoint.
 	savedVersions atomic.Value
 	// raisedAt is when this replica first had its feature version. It is stored before settings.
@@ -83,6 +86,17 @@ func (m *Machine) Attach(observers Observers) {
 	if m.state.GetVersion() > 0 {
 		m.publishState()
 	}
+}
+
+func (m *Machine) recordBatch(startedAt time.Time) {
+	microseconds := time.Since(startedAt).Microseconds()
+	m.batchMicroseconds.Add(microseconds)
+	m.squaredBatchMicroseconds.Add(microseconds * microseconds)
+}
+
+// TakeBatchSeconds returns admission.Measurements.BatchSeconds and SquaredBatchSeconds since its last call.
+func (m *Machine) TakeBatchSeconds() (sum, sumOfSquares float64) {
+	return float64(m.batchMicroseconds.Swap(0)) / 1e6, float64(m.squaredBatchMicroseconds.Swap(0)) / 1e12
 }
 
 func (m *Machine) publishSettings() {

@@ -16,6 +16,7 @@ type logStamp struct {
 // publishRetention follows the execution of entries. The caller holds mutex. It reads no table that a speculation writes.
 func (m *Machine) publishRetention(entries []consensus.Entry) {
 	m.requestBytes.Store(int64(m.state.EstimateRequestBytes()))
+	m.recordedRequestCount.Store(m.state.GetRecordedRequestCount())
 	m.attemptExpiry.Store(m.state.GetAttemptExpiry())
 	for _, entry := range slices.Backward(entries) {
 		if entry.Command != nil {
@@ -31,6 +32,9 @@ func (m *Machine) publishRetention(entries []consensus.Entry) {
 
 // GetRequestBytes is intent.State.EstimateRequestBytes. It takes no lock.
 func (m *Machine) GetRequestBytes() int64 { return m.requestBytes.Load() }
+
+// GetRecordedRequestCount is intent.State.GetRecordedRequestCount. It takes no lock.
+func (m *Machine) GetRecordedRequestCount() uint32 { return m.recordedRequestCount.Load() }
 
 // GetAttemptExpiry is intent.State.GetAttemptExpiry. It takes no lock.
 func (m *Machine) GetAttemptExpiry() int64 { return m.attemptExpiry.Load() }

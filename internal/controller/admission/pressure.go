@@ -1,0 +1,81 @@
+package admission
+
+import (
+	"cmp"
+	"time"
+)
+
+// A resource is short above these limits. Without light tenants, only maxIdleDelay applies.
+const (
+	maxApplyUtilization = 0.75
+	maxApplyWait        = 5 * time.Millisecond
+	maxReplicaBacklog   = 100 * time.Millisecond
+	// maxDeliveryDelay is above the least delay of the last minute, which is the distance to the switches.
+	maxDeliveryDelay = 20 * time.Millisecond
+	maxBaseDelay     = 30 * time.Millisecond
+	maxIdleDelay     = 250 * time.Millisecond
+
+	// severePressure is the pressure above which the allowance falls too.
+	severePressure = 10
+	minimumPeriod  = 30 * time.Second
+)
+
+// Measurements describe the queues behind the admission.
+type Measurements struct {
+	// BatchSeconds sums the durations of the apply loop's batches since the last sample, and SquaredBatchSeconds
+	// their squares. Divided by that time, the latter is the mean duration of the batch that an arriving entry finds.
+	BatchSeconds, SquaredBatchSeconds float64
+	// ReplicaBacklog is how far this replica's apply loop is behind the commit.
+	ReplicaBacklog time.Duration
+	// DeliveryDelay is how far the senders and the switches are behind this replica.
+	DeliveryDelay time.Duration
+	// OutcomePressure is above 1 while the recorded outcomes grow faster than their memory allows.
+	OutcomePressure float64
+}
+
+// pressure is the ratio of a resource's measurement to its limit. The resource is short above 1.
+type pressure struct{ log, delivery, outcomes float64 }
+
+func (p pressure) getMax() float64 { return max(p.log, p.delivery, p.outcomes) }
+
+// recentMinimum has the least sample of the last one to two minimumPeriods that had samples.
+type recentMinimum struct {
+	current, previous time.Duration
+	periodStart       time.Time
+}
+
+func (m *recentMinimum) addSample(now time.Time, sample time.Duration) {
+	sample = max(sample, 1)
+	if now.Sub(m.periodStart) >= minimumPeriod {
+		*m = recentMinimum{current: sample, previous: cmp.Or(m.current, sample), periodStart: now}
+	}
+	m.current = min(m.current, sample)
+}
+
+func (m *recentMinimum) getMinimum() time.Duration { return min(m.current, m.previous) }
+
+// pressureGauge turns Measurements into a pressure.
+type pressureGauge struct {
+	latest, previous pressure
+	baseDelay        recentMinimum
+}
+
+func (g *pressureGauge) addSample(now time.Time, elapsed time.Duration, measured Measurements, hasLightTenants bool) {
+	g.baseDelay.addSample(now, min(measured.DeliveryDelay, maxBaseDelay))
+	g.previous, g.latest = g.latest, pressure{
+		log:      measured.ReplicaBacklog.Seconds() / maxIdleDelay.Seconds(),
+		delivery: measured.DeliveryDelay.Seconds() / maxIdleDelay.Seconds(),
+		outcomes: measured.OutcomePressure,
+	}
+	if hasLightTenants {
+		seconds := max(elapsed, sampleInterval).Seconds()
+		g.latest.log = max(measured.BatchSeconds/seconds/maxApplyUtilization, measured.SquaredBatchSeconds/seconds/maxApplyWait.Seconds(),
+			measured.ReplicaBacklog.Seconds()/maxReplicaBacklog.Seconds())
+		g.latest.delivery = (measured.DeliveryDelay - g.baseDelay.getMinimum()).Seconds() / maxDeliveryDelay.Seconds()
+	}
+}
+
+// getSustained returns the lower pressure of the last two samples, so that a single stall is no shortage.
+func (g *pressureGauge) getSustained() pressure {
+	return pressure{min(g.latest.log, g.previous.log), min(g.latest.delivery, g.previous.delivery), min(g.latest.outcomes, g.previous.outcomes)}
+}
