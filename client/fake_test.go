@@ -20,7 +20,10 @@ import (
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
+
+func TestMain(m *testing.M) { virtualtime.Main(m) }
 
 // applyBehavior returns the error of one attempt, or nil to apply it.
 type applyBehavior func(ctx context.Context) error
@@ -62,7 +65,7 @@ func startFakeCluster(t testing.TB, controllerCount int) *fakeCluster {
 	cluster := &fakeCluster{authority: authority}
 	var listeners []net.Listener
 	for index := range controllerCount {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := virtualtime.GetNetwork().Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		listeners = append(listeners, listener)
 		cluster.controllers = append(cluster.controllers, &fakeController{cluster: cluster, routing: make(chan *holdfastv1.Routing), member: &holdfastv1.Member{
@@ -102,6 +105,7 @@ func (c *fakeCluster) newUnaryClient(t testing.TB, disableHedging bool) *client.
 		Endpoints:      []string{"https://" + c.controllers[len(c.controllers)-1].member.ApiAddress},
 		TLS:            credentials.NewClientConfig(""),
 		DisableHedging: disableHedging,
+		Dialer:         virtualtime.GetDialer(),
 	})
 	require.NoError(t, err)
 	t.Cleanup(apiClient.Close)

@@ -11,6 +11,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // Watch sends one response, and then passes the end of its stream to the controller's behavior.
@@ -33,10 +34,13 @@ func (d gatedDialer) DialContext(ctx context.Context, network, address string) (
 		case <-ctx.Done():
 		}
 	}
-	return (&net.Dialer{}).DialContext(ctx, network, address)
+	return virtualtime.GetDialer().DialContext(ctx, network, address)
 }
 
 func TestFirstCallAwaitsAVoterThatMayServeAnotherCluster(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for name, tested := range map[string]struct {
 		editStatus func(*holdfastv1.LocalStatus)
 		minDelay   time.Duration
@@ -59,6 +63,9 @@ func TestFirstCallAwaitsAVoterThatMayServeAnotherCluster(t *testing.T) {
 }
 
 func TestWatchIsSuspendedWhileTheEndpointsBelongToTwoClusters(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 2)
 	obsolete, forced := cluster.controllers[0], cluster.controllers[1]
 	obsolete.clusterID.Store(new("obsolete"))

@@ -12,6 +12,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -27,6 +28,9 @@ func (c *fakeController) Revoke(ctx context.Context, request *connect.Request[ho
 }
 
 func TestMaintenanceCallIsRepeatedOnlyAfterARefusal(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	newRefusal := func(refused *holdfastv1.Refused) error {
 		refusal := connect.NewError(connect.CodeUnavailable, errors.New("refused"))
 		detail, err := connect.NewErrorDetail(refused)
@@ -72,6 +76,9 @@ func TestMaintenanceCallIsRepeatedOnlyAfterARefusal(t *testing.T) {
 }
 
 func TestStubDoesNotRepeatAnApplyWithAnUnknownOutcome(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 3)
 	cluster.setBehavior(func(context.Context) error {
 		return connect.NewError(connect.CodeUnavailable, errors.New("leader lost"))
@@ -82,6 +89,9 @@ func TestStubDoesNotRepeatAnApplyWithAnUnknownOutcome(t *testing.T) {
 }
 
 func TestInterruptedMaintenanceCallSaysWhetherItCanTakeEffect(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 1)
 	service := cluster.newUnaryClient(t, false).Cluster()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -101,6 +111,9 @@ func TestInterruptedMaintenanceCallSaysWhetherItCanTakeEffect(t *testing.T) {
 
 // The reset normally hits the read of the fence, and sometimes a probe.
 func TestMaintenanceCallIsUnavailableAfterAConnectionReset(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster, dialer := startFakeCluster(t, 1), new(resettingDialer)
 	cluster.setBehavior(func(context.Context) error { return nil })
 	service := cluster.newClientWithDialer(t, dialer, cluster.controllers[0]).Cluster()
@@ -113,7 +126,9 @@ func TestMaintenanceCallIsUnavailableAfterAConnectionReset(t *testing.T) {
 }
 
 func TestMaintenanceCallOutlastsTheRemovalOfItsController(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 2)
 	apiClient := cluster.newUnaryClient(t, false)
 	_, err := apiClient.Apply(t.Context(), client.NewApplyRequest()) // The client then prefers the leader.

@@ -12,6 +12,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func (c *fakeController) WatchRouting(ctx context.Context, _ *connect.Request[holdfastv1.WatchRoutingRequest], stream *connect.ServerStream[holdfastv1.Routing]) error {
@@ -57,6 +58,9 @@ func waitForVersion(t *testing.T, apiClient *client.Client) (timeoutMilliseconds
 }
 
 func TestVerdictMovesEveryCallOnceAndNeedsNoHedge(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	const callCount = 1000 // Above the initial budget of hedges.
 	cluster := startFakeCluster(t, 3)
 	leader, apiClient := cluster.controllers[0], cluster.newClient(t, true)
@@ -74,6 +78,9 @@ func TestVerdictMovesEveryCallOnceAndNeedsNoHedge(t *testing.T) {
 }
 
 func TestWaitLeavesASuspectWithTheRestOfItsTimeout(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 3)
 	leader, apiClient := cluster.controllers[0], cluster.newUnaryClient(t, false)
 	arrivals := leader.blockCalls()
@@ -86,6 +93,9 @@ func TestWaitLeavesASuspectWithTheRestOfItsTimeout(t *testing.T) {
 }
 
 func TestReadLeavesAnEndpointThatOnlyThisClientHasLost(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 3)
 	apiClient := cluster.newUnaryClient(t, false)
 	cluster.controllers[0].isPaused.Store(true) // It still answers pings, so its connection stays open.
@@ -93,6 +103,9 @@ func TestReadLeavesAnEndpointThatOnlyThisClientHasLost(t *testing.T) {
 }
 
 func TestOutdatedVerdictOfASuspectIsIgnored(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 3)
 	leader, paused, observer := cluster.controllers[0], cluster.controllers[1], cluster.controllers[2]
 	apiClient := cluster.newClient(t, true)
@@ -109,6 +122,9 @@ func TestOutdatedVerdictOfASuspectIsIgnored(t *testing.T) {
 }
 
 func TestSuspectIsCalledIfNoOtherControllerAnswers(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 1)
 	apiClient := cluster.newClient(t, false)
 	cluster.controllers[0].reportSuspect(cluster.controllers[0])

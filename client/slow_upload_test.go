@@ -10,10 +10,14 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 func TestUnhedgedAttemptHasTimeForItsUpload(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	// The larger request needs one attempt, and the smaller one several with growing timeouts.
 	for name, byteCount := range map[string]int{"large": 1 << 20, "small": 8 << 10} {
 		t.Run(name, func(t *testing.T) {

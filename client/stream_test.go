@@ -13,9 +13,13 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestClientThatKeepsWritingOpensStreams(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 3)
 	apiClient := cluster.newUnaryClient(t, true)
 	require.NoError(t, applyWithTimeout(t, apiClient, 20*time.Second))
@@ -25,6 +29,9 @@ func TestClientThatKeepsWritingOpensStreams(t *testing.T) {
 }
 
 func TestDryRunsAndLargeRequestsUseUnaryCalls(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 1)
 	apiClient := cluster.newClient(t, false)
 	for _, request := range []*holdfastv1.ApplyRequest{{DryRun: true}, {RequestId: strings.Repeat("x", client.MaxStreamedRequestBytes)}, {}} {
@@ -36,6 +43,9 @@ func TestDryRunsAndLargeRequestsUseUnaryCalls(t *testing.T) {
 }
 
 func TestBlockedCallDoesNotDelayOthersOnItsStream(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 1)
 	apiClient := cluster.newClient(t, false)
 	started, released := make(chan struct{}), make(chan struct{})
@@ -52,6 +62,9 @@ func TestBlockedCallDoesNotDelayOthersOnItsStream(t *testing.T) {
 }
 
 func TestStatusOfStreamIsNeverTheOutcomeOfItsCalls(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for name, behavior := range map[string]applyBehavior{
 		"refusal": refuseWithReason("shutting_down"), "rejection": failWithCode(connect.CodeResourceExhausted),
 	} {

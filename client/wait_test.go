@@ -15,6 +15,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func (c *fakeController) WaitForPort(ctx context.Context, _ *connect.Request[holdfastv1.WaitForPortRequest]) (*connect.Response[holdfastv1.PortStatus], error) {
@@ -30,7 +31,7 @@ func (c *fakeController) WaitForPort(ctx context.Context, _ *connect.Request[hol
 type resettingDialer struct{ isArmed atomic.Bool }
 
 func (d *resettingDialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{}).DialContext(ctx, network, address)
+	connection, err := virtualtime.GetDialer().DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +65,9 @@ func (c *fakeCluster) newClientWithDialer(t *testing.T, dialer client.Dialer, se
 }
 
 func TestConnectionResetIsUnavailableAndEndsNoWait(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster, dialer := startFakeCluster(t, 1), new(resettingDialer)
 	apiClient := cluster.newClientWithDialer(t, dialer, cluster.controllers...)
 	var needsReset atomic.Bool
@@ -80,6 +84,9 @@ func TestConnectionResetIsUnavailableAndEndsNoWait(t *testing.T) {
 }
 
 func TestWaitForVersionLastsUntilItsTimeout(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 3)
 	stub := cluster.newClient(t, false).Intent()
 	var remainingRefusals atomic.Int32
@@ -101,6 +108,9 @@ func TestWaitForVersionLastsUntilItsTimeout(t *testing.T) {
 }
 
 func TestCallLeavesAControllerThatLacksItsProcedure(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 2)
 	upgraded := cluster.controllers[1]
 	cluster.controllers[0].setBehavior(failWithCode(connect.CodeUnimplemented))
@@ -113,9 +123,12 @@ func TestCallLeavesAControllerThatLacksItsProcedure(t *testing.T) {
 }
 
 func TestClientUsesANonVoterOnceItReachesNoVoter(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 2)
 	cluster.controllers[1].member.Voter = false
-	apiClient := cluster.newClientWithDialer(t, nil, cluster.controllers[0])
+	apiClient := cluster.newClientWithDialer(t, virtualtime.GetDialer(), cluster.controllers[0])
 	require.NoError(t, applyWithTimeout(t, apiClient, 20*time.Second))
 	cluster.controllers[0].kill()
 	require.Eventually(t, func() bool { return applyWithTimeout(t, apiClient, time.Second) == nil }, 20*time.Second, 10*time.Millisecond)
@@ -128,6 +141,9 @@ func (c *fakeController) List(context.Context, *connect.Request[holdfastv1.ListR
 }
 
 func TestListFailsIfAControllerIgnoresAFilter(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	apiClient := startFakeCluster(t, 1).newUnaryClient(t, false)
 	_, err := apiClient.List(t.Context(), &holdfastv1.ListRequest{Id: "p", Labels: map[string]string{"owner": "a"}})
 	require.NoError(t, err)
@@ -138,6 +154,9 @@ func TestListFailsIfAControllerIgnoresAFilter(t *testing.T) {
 }
 
 func TestWaitForVersionDoesNotContinueInARestoredCluster(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startFakeCluster(t, 1)
 	cluster.controllers[0].clusterID.Store(new("original"))
 	stub := cluster.newClient(t, false).Intent()

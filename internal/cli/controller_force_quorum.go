@@ -9,6 +9,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 func newForceQuorumCommand() *cobra.Command {
@@ -45,6 +46,7 @@ Afterwards stop all others, start them with empty data directories, and run
 			if err != nil {
 				return err
 			}
+			options.DialerAdapter = sockets.GetNetwork(command.Context()).AdaptDialer
 			silentNames, err := consensus.ForceQuorum(dataDirectory, options)
 			switch {
 			case errors.Is(err, consensus.ErrWorseLog):

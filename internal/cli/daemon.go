@@ -35,6 +35,7 @@ func addDaemonFlags(command *cobra.Command) *logbuffer.Writer {
 		setLogger := slog.SetDefault
 		if embedded := getEmbedding(command.Context()); embedded != nil {
 			output.Writer, setLogger = embedded.output, func(logger *slog.Logger) { embedded.logger = logger }
+			command.SetErr(logWriter)
 		} else {
 			// The default action of both ends the process, and the Go runtime raises SIGPIPE for
 			// a closed standard error. Unlike signal.Ignore, this does not affect child processes.

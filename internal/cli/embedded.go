@@ -23,6 +23,9 @@ func RunEmbedded(ctx context.Context, arguments []string, output io.Writer) (exi
 	root.SetArgs(arguments)
 	root.SetOut(output)
 	root.SetErr(output)
+	for _, child := range root.Commands() {
+		child.SetErr(output) // That of a daemon, which its subcommands inherit, is the process's standard error.
+	}
 	return execute(context.WithValue(ctx, embeddingKey{}, &embedding{output: output}), root)
 }
 

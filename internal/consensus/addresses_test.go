@@ -4,10 +4,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestAnotherSpellingOfAnAddressIsRefused(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	create := func(address string) error {
 		members := []Member{{Name: "a", PeerAddress: "127.0.0.1:1", AgentAddress: "127.0.0.1:3"}, {Name: "b", PeerAddress: "127.0.0.1:2", AgentAddress: address}}
 		return Create(t.TempDir(), CreateOptions{ClusterID: "test", Name: "a", Members: members})

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 var errLaterRelease = errors.New("the entry is of a later release")
@@ -16,7 +18,9 @@ type outdatedMachine struct{ StateMachine }
 func (outdatedMachine) Apply([]Entry) [][]byte { panic(ApplyError{errLaterRelease}) }
 
 func TestMemberThatCannotApplyAnEntryStopsAndKeepsItsLog(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 3, nil)
 	leader, followers := c.waitForLeader()
 	outdated := followers[0]
@@ -34,7 +38,9 @@ func TestMemberThatCannotApplyAnEntryStopsAndKeepsItsLog(t *testing.T) {
 }
 
 func TestPrepareStopWritesACheckpointOnlyAfterALongReplay(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 3, nil)
 	leader, followers := c.waitForLeader()
 	member := followers[0]

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // removeOrigin leaves the data directory as an earlier release creates it.
@@ -19,6 +20,9 @@ func (m *testMember) removeOrigin() {
 }
 
 func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	const earlierFoundingName, foreignCommand = "member_of_an_earlier_founding_initialized_again", "foreign"
 	for name, isMember := range map[string]bool{"spare": false, "member_initialized_again": true, earlierFoundingName: true} {
 		t.Run(name, func(t *testing.T) {
@@ -75,7 +79,9 @@ func TestControllerOfAnotherFoundingIsIgnored(t *testing.T) {
 }
 
 func TestLaggingMemberAcceptsALeaderThatJoinedLater(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 3, useFrequentCheckpoints)
 	lagging, founders := c.members[0], slices.Clone(c.members[1:])
 	c.propose(lagging, 5)

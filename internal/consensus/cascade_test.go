@@ -5,10 +5,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestNonVotersReplicateFromFollowers(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	cluster := startTestCluster(t, 3, func(config *Config) { config.CheckpointLogBytes = 2 << 10 })
 	var nonVoters []*testMember
 	for range 4 {

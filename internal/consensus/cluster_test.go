@@ -19,9 +19,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 const testTimeout = 20 * time.Second
+
+func TestMain(m *testing.M) { virtualtime.Main(m) }
 
 // listMachine appends every command to a list.
 type listMachine struct {
@@ -95,7 +98,7 @@ type testMember struct {
 	config  Config
 	address string
 	// listener stays open across restarts, so that no other process can take the port.
-	listener *net.TCPListener
+	listener net.Listener
 	// stopRejecting ends the goroutine that closes connections while the member is stopped.
 	stopRejecting func()
 	machine       *listMachine
@@ -143,7 +146,7 @@ func (c *testCluster) newMember() *testMember {
 	name := fmt.Sprintf("controller-%d", len(c.members))
 	credentials, err := c.authority.Issue(pki.Identity{Role: pki.RoleController, Name: name})
 	require.NoError(c.t, err)
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	listener, err := virtualtime.GetNetwork().Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	directory := c.t.TempDir()
 	member := &testMember{t: c.t, address: listener.Addr().String(), listener: listener, config: Config{
@@ -151,6 +154,7 @@ func (c *testCluster) newMember() *testMember {
 		DataDirectory:    filepath.Join(directory, "data"),
 		RuntimeDirectory: filepath.Join(directory, "runtime"),
 		Credentials:      credentials,
+		DialerAdapter:    virtualtime.GetNetwork().AdaptDialer,
 		Logger:           slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name),
 	}}
 	for _, seed := range c.members[:min(3, len(c.members))] {
@@ -174,7 +178,14 @@ func (m *testMember) describe(isVoter bool) Member {
 }
 
 func (m *testMember) duplicateListener() net.Listener {
-	file, err := m.listener.File()
+	if virtualtime.IsActive() { // No other process shares the simulated host.
+		m.listener.Close()
+		listener, err := virtualtime.GetNetwork().Listen("tcp", m.address)
+		require.NoError(m.t, err)
+		m.listener = listener
+		return listener
+	}
+	file, err := m.listener.(*net.TCPListener).File()
 	require.NoError(m.t, err)
 	defer file.Close()
 	listener, err := net.FileListener(file)

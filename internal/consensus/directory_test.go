@@ -14,6 +14,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // readDataFiles returns the content of each WAL, table and checkpoint under directory.
@@ -32,6 +33,9 @@ func readDataFiles(t *testing.T, directory string) map[string]string {
 }
 
 func TestDirectoryWithDataIsNeverTakenForEmpty(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for name, removedPatterns := range map[string][]string{
 		"manifest_marker":             {"log/marker.manifest.*"},
 		"format_marker":               {"log/marker.format-version.*"},
@@ -73,7 +77,9 @@ func TestDirectoryWithDataIsNeverTakenForEmpty(t *testing.T) {
 }
 
 func TestFailedCreateCanBeRepeated(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := newTestCluster(t, 1, nil)
 	path, options := t.TempDir(), c.getCreateOptions(c.members[0])
 	options.RuntimeDirectory = t.TempDir()
@@ -89,7 +95,9 @@ type failingCloser struct{ io.Closer }
 func (f failingCloser) Close() error { return errors.Join(f.Closer.Close(), syscall.EIO) }
 
 func TestFailedRewriteSaysWhetherItMayHaveBeenStored(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	path := newTestCluster(t, 3, nil).members[0].config.DataDirectory
 	for _, buildErr := range []error{ErrWorseLog, nil} {
 		err := rewriteDataDirectory(path, path, func(directory *dataDirectory) (*replica.Write, error) {

@@ -79,7 +79,7 @@ func (n *Node) shouldReplaceDirectory(err error) bool {
 	}
 	time.Sleep(quorumLossDelay) // Until then, a leader may still count this member's previous process.
 	return slices.ContainsFunc(n.config.Seeds, func(seed string) bool {
-		report, _ := transport.QueryMember(n.config.Credentials, &schema.Member{PeerAddress: seed}, memberQueryTimeout)
+		report, _ := transport.QueryMember(n.config.Credentials, n.config.DialerAdapter, &schema.Member{PeerAddress: seed}, memberQueryTimeout)
 		return report.GetHasLeader() && report.Membership.FindMember(n.config.Name) != nil
 	})
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // diskFault makes the operations of one kind fail on the paths that match pattern.
@@ -58,6 +60,9 @@ func (m *testMember) waitForOneCheckpoint() (path string) {
 }
 
 func TestLeaderReplacesAnUnusableCheckpoint(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for _, name := range []string{"damaged", "unreadable", "damaged_on_a_single_voter", "all_unreadable"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -89,6 +94,9 @@ func TestLeaderReplacesAnUnusableCheckpoint(t *testing.T) {
 }
 
 func TestFullDiskDuringACheckpointStopsTheMember(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for name, isTransfer := range map[string]bool{"transfer": true, "write": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -121,6 +129,9 @@ func TestFullDiskDuringACheckpointStopsTheMember(t *testing.T) {
 }
 
 func TestUnreadableDirectoryIsSetAsideOnlyBesideAQuorum(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for name, pattern := range map[string]string{"log": filepath.Join(logDirectoryName, "*.log"), "checkpoint": filepath.Join(checkpointDirectoryName, "*.checkpoint")} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -150,7 +161,9 @@ func TestUnreadableDirectoryIsSetAsideOnlyBesideAQuorum(t *testing.T) {
 
 // The leader has not noticed yet that its quorum needs this member.
 func TestUnreadableDirectoryIsKeptAfterAQuickRestart(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	var fault atomic.Pointer[diskFault]
 	c := startTestCluster(t, 2, injectFaults(&fault))
 	leader, followers := c.waitForLeader()
@@ -168,7 +181,9 @@ func TestUnreadableDirectoryIsKeptAfterAQuickRestart(t *testing.T) {
 }
 
 func TestWriteErrorAtAStartSetsNothingAside(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	var fault atomic.Pointer[diskFault]
 	c := startTestCluster(t, 3, injectFaults(&fault))
 	leader, followers := c.waitForLeader()

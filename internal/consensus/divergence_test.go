@@ -7,11 +7,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // A former single voter that knows no seed, member or agent cannot tell that its disk was rolled back to a snapshot.
 func TestForkWithdrawsAndRejoinsAfterARestart(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := newTestCluster(t, 1, nil)
 	first := c.members[0]
 	restoreOldDisk := saveDirectory(t, first.config.DataDirectory)
@@ -48,7 +52,9 @@ func TestForkWithdrawsAndRejoinsAfterARestart(t *testing.T) {
 }
 
 func TestRecordInTheDataDirectoryIsUsedOnce(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := newTestCluster(t, 3, nil)
 	for _, member := range c.members {
 		member.removeDataDirectory()

@@ -12,6 +12,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/consensus/transport"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/dial"
 )
 
 const memberQueryTimeout = 3 * time.Second
@@ -31,6 +32,8 @@ type ForceOptions struct {
 	ClusterID string
 	// Credentials, if set, are a controller's. The running members are then asked for their logs.
 	Credentials *pki.Credentials
+	// DialerAdapter is as in Config.
+	DialerAdapter dial.DialerAdapter
 	// LostNames are members whose recorded logs no longer exist.
 	LostNames []string
 	// Command, if set, is committed as the first entry of the new incarnation.
@@ -61,7 +64,7 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 			}
 		}
 		var reports []*schema.Report
-		reports, silentNames = queryMembers(options.Credentials, directory.disk.State, write.Membership)
+		reports, silentNames = queryMembers(options, directory.disk.State, write.Membership)
 		for _, report := range reports {
 			if report.ClusterId != directory.disk.State.ClusterId || report.Membership.HasOtherOrigin(directory.disk.Membership.Origin) {
 				return nil, newOtherIncarnationError(report, directory.disk.State.ClusterId)
@@ -86,14 +89,16 @@ func newOtherIncarnationError(other *schema.Report, ownClusterID string) error {
 }
 
 // queryMembers returns the reports of the other members that run in any incarnation, and the names of the rest.
-func queryMembers(credentials *pki.Credentials, state *schema.DiskState, membership *schema.Membership) (reports []*schema.Report, silentNames []string) {
+func queryMembers(options ForceOptions, state *schema.DiskState, membership *schema.Membership) (reports []*schema.Report, silentNames []string) {
 	members := slices.DeleteFunc(slices.Clone(membership.Members), func(member *schema.Member) bool { return member.Name == state.Name })
 	answers := make([]*schema.Report, len(members))
 	var group sync.WaitGroup
 	for i, member := range members {
-		if credentials != nil {
+		if options.Credentials != nil {
 			// A member that cannot be reached is reported as silent.
-			group.Go(func() { answers[i], _ = transport.QueryMember(credentials, member, memberQueryTimeout) })
+			group.Go(func() {
+				answers[i], _ = transport.QueryMember(options.Credentials, options.DialerAdapter, member, memberQueryTimeout)
+			})
 		}
 	}
 	group.Wait()

@@ -11,6 +11,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore/logstoretest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // hideCopy makes a restored data directory pass for a snapshot of its block device.
@@ -28,7 +29,9 @@ func (m *testMember) getWALPattern() string {
 }
 
 func TestDamagedLogTailIsDetected(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 1, nil)
 	member := c.members[0]
 	c.propose(member, 20)
@@ -50,7 +53,9 @@ func TestDamagedLogTailIsDetected(t *testing.T) {
 }
 
 func TestDamagedMarkerDoesNotHideADamagedLogTail(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for name, marker := range map[string][]byte{
 		"overwritten": []byte("twenty damaged bytes"), "zeroed": make([]byte, 20), "truncated": {1}, "emptied": {}, "deleted": nil,
 	} {
@@ -112,7 +117,9 @@ func TestLossOfBothMarkerFilesDoesNotHideADamagedLogTail(t *testing.T) {
 }
 
 func TestDamagedLogTailDoesNotCountForResume(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := newTestCluster(t, 3, nil)
 	damaged, holder, lagging := c.members[0], c.members[1], c.members[2]
 	startMembers(damaged, holder)
@@ -127,7 +134,9 @@ func TestDamagedLogTailDoesNotCountForResume(t *testing.T) {
 }
 
 func TestTornWriteRecoversUnaided(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 1, nil)
 	member := c.members[0]
 	c.propose(member, 20)
@@ -147,7 +156,9 @@ func TestTornWriteRecoversUnaided(t *testing.T) {
 }
 
 func TestCopyOfAFormerSingleVoterDoesNotFork(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := newTestCluster(t, 1, nil)
 	first := c.members[0]
 	restoreOldDisk := saveDirectory(t, first.config.DataDirectory)
@@ -175,7 +186,9 @@ func TestCopyOfAFormerSingleVoterDoesNotFork(t *testing.T) {
 }
 
 func TestMovedDirectoryNeedsResumeOnce(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 1, nil)
 	member := c.members[0]
 	c.propose(member, 5)

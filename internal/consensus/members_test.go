@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // waitForVoters waits until each of expected sees exactly expected as the voters.
@@ -20,7 +22,9 @@ func (c *testCluster) waitForVoters(expected ...*testMember) {
 }
 
 func TestNonVotingMembersJoinServeAndLeave(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 3, useFrequentCheckpoints)
 	voters := slices.Clone(c.members)
 	c.propose(voters[0], 60)
@@ -51,7 +55,9 @@ func TestNonVotingMembersJoinServeAndLeave(t *testing.T) {
 }
 
 func TestVotersAreAddedPromotedReplacedAndRemoved(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 1, nil)
 	first, added, promoted, replacement := c.members[0], c.newMember(), c.newMember(), c.newMember()
 	c.propose(first, 5)
@@ -80,7 +86,9 @@ func TestVotersAreAddedPromotedReplacedAndRemoved(t *testing.T) {
 }
 
 func TestInvalidMembershipChangesAreRefused(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := newTestCluster(t, 3, nil)
 	startMembers(c.members[:2]...)
 	leader, followers := c.waitForLeader()

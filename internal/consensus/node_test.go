@@ -14,12 +14,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func useFrequentCheckpoints(config *Config) { config.CheckpointLogBytes = 2048 }
 
 func TestEveryMemberAcceptsProposalsAndReads(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for _, voterCount := range []int{1, 3, 5} {
 		c := startTestCluster(t, voterCount, nil)
 		for i, member := range c.members {
@@ -35,7 +39,9 @@ func TestEveryMemberAcceptsProposalsAndReads(t *testing.T) {
 }
 
 func TestRestartResumesUnderTheSameID(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 3, useFrequentCheckpoints)
 	c.propose(c.members[0], 100)
 	stopMembers(c.members...)
@@ -48,7 +54,9 @@ func TestRestartResumesUnderTheSameID(t *testing.T) {
 }
 
 func TestOutcomesAreExactAcrossLeaderFailures(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for _, disableFastElection := range []bool{false, true} {
 		c := startTestCluster(t, 5, func(config *Config) { config.DisableFastElection = disableFastElection })
 		var refused []string
@@ -86,7 +94,9 @@ func TestOutcomesAreExactAcrossLeaderFailures(t *testing.T) {
 }
 
 func TestMajorityLossRefusesProposals(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 5, nil)
 	leader, followers := c.waitForLeader()
 	c.propose(leader, 3)
@@ -100,7 +110,9 @@ func TestMajorityLossRefusesProposals(t *testing.T) {
 }
 
 func TestLaggingMemberCatchesUpFromACheckpoint(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 3, useFrequentCheckpoints)
 	leader, followers := c.waitForLeader()
 	lastIndex := followers[0].GetStatus().LastIndex
@@ -119,7 +131,9 @@ func TestLaggingMemberCatchesUpFromACheckpoint(t *testing.T) {
 }
 
 func TestBlockedCheckpointDoesNotBlockApply(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 1, useFrequentCheckpoints)
 	member := c.members[0]
 	member.machine.checkpointGate.Lock()
@@ -130,7 +144,9 @@ func TestBlockedCheckpointDoesNotBlockApply(t *testing.T) {
 }
 
 func TestSlowApplyTriggersACheckpoint(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	member := startTestCluster(t, 1, nil).members[0]
 	member.machine.applyGate.Lock()
 	time.AfterFunc(2*minApplyDuration, member.machine.applyGate.Unlock)
@@ -140,7 +156,9 @@ func TestSlowApplyTriggersACheckpoint(t *testing.T) {
 }
 
 func TestBlockedStateMachineDoesNotBlockReplication(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 3, nil)
 	leader, followers := c.waitForLeader()
 	leader.machine.applyGate.Lock()
@@ -184,6 +202,9 @@ func TestCommandSizeLimit(t *testing.T) {
 }
 
 func TestOverloadIsRefused(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 1, nil)
 	member := c.members[0]
 	member.machine.applyGate.Lock()
@@ -210,7 +231,9 @@ type lateCanceledContext struct {
 func (c *lateCanceledContext) Done() <-chan struct{} { return c.done }
 
 func TestClockJumpsAffectOnlyEntryTime(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	var offset atomic.Int64
 	c := startTestCluster(t, 3, func(config *Config) {
 		config.GetWallTime = func() time.Time { return time.Now().Round(0).Add(time.Duration(offset.Load())) }
@@ -228,7 +251,9 @@ func TestClockJumpsAffectOnlyEntryTime(t *testing.T) {
 }
 
 func TestTransferLeadership(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 3, nil)
 	leader, followers := c.waitForLeader()
 	require.NoError(t, leader.TransferLeadership(t.Context(), ""))
@@ -244,7 +269,9 @@ func TestTransferLeadership(t *testing.T) {
 }
 
 func TestStartRejectsAWrongOrLockedDirectory(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := newTestCluster(t, 2, nil)
 	first, second := c.members[0], c.members[1]
 	require.ErrorContains(t, Create(first.config.DataDirectory, c.getCreateOptions(first)), "already belongs to cluster")

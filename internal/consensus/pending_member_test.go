@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // appendPendingMember leaves the log of the stopped m as a power cut does before the entry that adds added is committed.
@@ -25,7 +26,9 @@ func (m *testMember) appendPendingMember(added *testMember) {
 }
 
 func TestPowerCutWhileAMemberIsAddedRecoversUnaided(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for _, test := range []struct{ voterCount, holderCount int }{{1, 1}, {3, 1}, {3, 3}} {
 		t.Run(fmt.Sprintf("%d_of_%d_logs", test.holderCount, test.voterCount), func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // flipBit damages the last file that matches pattern, at the first occurrence of marker.
@@ -34,6 +36,9 @@ func flipBit(t testing.TB, pattern, marker string) {
 }
 
 func TestMemberRejoinsUnderANewID(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for name, damage := range map[string]func(member *testMember, restoreOldDisk func()){
 		"reboot":     func(m *testMember, _ func()) { m.removeRuntimeDirectory() },
 		"empty_disk": func(m *testMember, _ func()) { m.removeDataDirectory() },
@@ -74,7 +79,9 @@ func TestMemberRejoinsUnderANewID(t *testing.T) {
 }
 
 func TestOldDiskWithAnOldRuntimeDirectoryIsDetected(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 3, nil)
 	leader, followers := c.waitForLeader()
 	member, id := followers[0], followers[0].GetStatus().ID
@@ -93,7 +100,9 @@ func TestOldDiskWithAnOldRuntimeDirectoryIsDetected(t *testing.T) {
 }
 
 func TestTwoWipedAndThreeRebootedInTurn(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 5, useFrequentCheckpoints)
 	c.propose(c.members[0], 60)
 	stopMembers(c.members[:2]...)
@@ -113,7 +122,9 @@ func TestTwoWipedAndThreeRebootedInTurn(t *testing.T) {
 }
 
 func TestPowerLossNeedsFourOfFiveAndTheAgents(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 5, func(config *Config) { config.ResumeOnReceipts = true })
 	c.propose(c.members[0], 10)
 	committedIndex := c.members[0].GetStatus().CommitIndex
@@ -143,6 +154,9 @@ func TestPowerLossNeedsFourOfFiveAndTheAgents(t *testing.T) {
 }
 
 func TestOldDiskWithTwoLaggingVoters(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for name, keepsRuntimeDirectory := range map[string]bool{"with_runtime_directory": true, "without_runtime_directory": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -169,7 +183,9 @@ func TestOldDiskWithTwoLaggingVoters(t *testing.T) {
 }
 
 func TestForceQuorumCreatesANewIncarnation(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 3, nil)
 	survivor := c.members[1]
 	c.propose(survivor, 10)
@@ -200,7 +216,9 @@ func TestForceQuorumCreatesANewIncarnation(t *testing.T) {
 }
 
 func TestCreateFromABackup(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := newTestCluster(t, 1, nil)
 	member := c.members[0]
 	member.removeDataDirectory()
@@ -235,7 +253,9 @@ func startClusterWithFaultyDisks(t *testing.T, onSync func() error) (c *testClus
 }
 
 func TestLeaderWhoseDiskStallsStepsDown(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	resumed := make(chan struct{})
 	c, leader, followers := startClusterWithFaultyDisks(t, func() error { <-resumed; return nil })
 	resume := sync.OnceFunc(func() { close(resumed) })
@@ -251,7 +271,9 @@ func TestLeaderWhoseDiskStallsStepsDown(t *testing.T) {
 }
 
 func TestLeaderWhoseDiskFillsStops(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	var isFull atomic.Bool
 	isFull.Store(true)
 	c, leader, followers := startClusterWithFaultyDisks(t, func() error {

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // delaySyncs returns a configuration in which each sync of a log takes delay more, unless isFast holds for its member.
@@ -38,6 +40,9 @@ func (m *testMember) removeMember(removed *testMember) {
 }
 
 func TestRemovedLeaderCanBeStoppedAtOnce(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for _, voterCount := range []int{2, 4} {
 		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
 			t.Parallel()
@@ -59,6 +64,9 @@ func TestRemovedLeaderCanBeStoppedAtOnce(t *testing.T) {
 }
 
 func TestOutgoingVoterIsReachableAfterARestart(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for name, losesPower := range map[string]bool{"restart": false, "power_cut": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -90,7 +98,9 @@ func TestOutgoingVoterIsReachableAfterARestart(t *testing.T) {
 }
 
 func TestMemberIsPromotedOnlyAfterItsCheck(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	var isSupported atomic.Bool
 	var checkCount atomic.Int64
 	c := startTestCluster(t, 1, func(config *Config) {
@@ -111,7 +121,9 @@ func TestMemberIsPromotedOnlyAfterItsCheck(t *testing.T) {
 }
 
 func TestDuplicateAddressesAreRefused(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	c := startTestCluster(t, 1, nil)
 	first := c.members[0]
 	existing := Member{Name: "b", PeerAddress: "127.0.0.1:1", APIAddress: "localhost:2", AgentAddress: "localhost:3"}

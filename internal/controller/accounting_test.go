@@ -18,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestSwitchWriteMetricEqualsTheSwitchesCounters(t *testing.T) {
@@ -139,7 +140,9 @@ func TestAcknowledgedWritesAreAuditedAfterAKill(t *testing.T) {
 }
 
 func TestDuplicateIdentityIsNamedInsteadOfSucceeding(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(2)
 	_, err := f.StartFleet(f.ctx, 1)

@@ -22,6 +22,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // testStream is an accepted ApplyStream call.
@@ -81,6 +82,9 @@ func newNetworkRequests(prefix string, count int) (requests []*holdfastv1.ApplyR
 }
 
 func TestApplyStream(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	shared := startFixture(t, cluster.Options{VoterCount: 3, ControllerArguments: []string{"--max-concurrent-writes=16"}})
 	for name, test := range map[string]func(*fixture){
 		"independent calls":  testIndependentCalls,
@@ -187,12 +191,15 @@ func testStreamCertificateExpiry(f *fixture) {
 	f.requireNoError(err)
 	credentials, err := authority.IssueWithValidity(pki.Identity{Role: pki.RoleOperator, Name: "carol"}, 5*time.Second)
 	f.requireNoError(err)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), ForceAttemptHTTP2: true}}
+	httpClient := &http.Client{Transport: virtualtime.NewTransport(credentials.NewClientConfig(""))}
 	_ = f.requireStreamEnd(f.openStream(api.NewIntentServiceClient(httpClient, f.Controllers[0].GetAPIURL())))
 	assert.False(f.t, time.Now().Before(credentials.GetExpiry().NotAfter))
 }
 
 func TestStreamedCallsWithoutMajorityAreRefusedAndShutdownEndsTheStream(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	leader, followers := f.findRoles()
 	stream := f.openStream(f.dial(leader))

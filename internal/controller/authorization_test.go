@@ -15,9 +15,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	reads := strings.Fields("GetStatus GetLocalStatus WatchRouting Get List Watch WatchPortStatus WaitForPort WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
 	expectedMethods := map[pki.Role][]string{
@@ -51,6 +55,9 @@ func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 }
 
 func TestRevocation(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(2)
 	admin := f.dial(f.Controllers[0])
@@ -114,12 +121,15 @@ func TestRevocation(t *testing.T) {
 }
 
 func TestRevokedControllerIsRejectedOnThePeerListener(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	authority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())
 	f.requireNoError(err)
 	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleController, Name: "removed"})
 	f.requireNoError(err)
-	peer := transport.New(transport.Config{Credentials: credentials})
+	peer := transport.New(transport.Config{Credentials: credentials, DialerAdapter: virtualtime.GetNetwork().AdaptDialer})
 	waitForAdmission := func(isExpected bool) {
 		t.Helper()
 		f.waitUntil(func() error {

@@ -19,6 +19,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -35,6 +36,9 @@ func retryRefused[Request, Response any](invoke method[Request, Response]) metho
 }
 
 func TestBudgetsAndQuotasHoldAtEveryFeatureVersion(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for _, version := range []uint32{intent.FeatureVersion1, intent.FeatureVersion2} {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
 			f := startFixture(t, cluster.Options{VoterCount: 3, FeatureVersion: version})
@@ -134,6 +138,9 @@ func TestConcurrentPreflightChecksCannotPassAQuotaTogether(t *testing.T) {
 }
 
 func TestChangedWorkBudgetChangesNoOutcome(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true})
 	tenant := intenttest.Tenant{Name: "t", HypervisorCount: 1, GroupCount: 32, IPsPerPort: 256}
 	f.apply(slices.Concat(intenttest.PutHypervisors(1), tenant.PutTargets())...)

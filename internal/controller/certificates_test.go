@@ -14,10 +14,13 @@ import (
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestExpiringCertificatesAreAnnouncedUntilTheyAreRenewed(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	controller, directory := f.Controllers[0], t.TempDir()
 	authority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())
@@ -72,21 +75,23 @@ func TestExpiringCertificatesAreAnnouncedUntilTheyAreRenewed(t *testing.T) {
 	require.ErrorContains(t, f.runHoldfast(append([]string{"status", "--config", f.ClientConfigFile}, getFlags(files)...)...), "exit status 6: holdfast: the certificate of reader/bob expired at")
 	tlsConfig, err := client.LoadTLSConfig(files.CAFile, files.CertificateFile, files.KeyFile)
 	require.NoError(t, err)
-	expired, err := client.New(client.Config{Endpoints: []string{controller.GetAPIURL()}, TLS: tlsConfig})
+	expired, err := client.New(client.Config{Endpoints: []string{controller.GetAPIURL()}, TLS: tlsConfig, Dialer: virtualtime.GetDialer()})
 	require.NoError(t, err)
 	defer expired.Close()
 	f.requireOutcome(getCallError(f, expired.Cluster().GetStatus, &holdfastv1.GetStatusRequest{}), "unauthenticated", "reader/bob expired at")
 }
 
 func TestRenewalAtAnotherControllerEndsTheWarning(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
 	authority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())
 	require.NoError(t, err)
 	connectAs := func(name string, validity time.Duration, controller *cluster.Controller) {
 		credentials, err := authority.IssueWithValidity(pki.Identity{Role: pki.RoleReader, Name: name}, validity)
 		require.NoError(t, err)
-		httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), DisableKeepAlives: true}}
+		httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), DisableKeepAlives: true, DialContext: virtualtime.GetDialer().DialContext}}
 		f.postJSON(httpClient, controller, api.ClusterServiceGetLocalStatusProcedure, "{}")
 	}
 	// The last handshake of reader/stale has the old certificate.
@@ -101,7 +106,9 @@ func TestRenewalAtAnotherControllerEndsTheWarning(t *testing.T) {
 }
 
 func TestReflectionDescribesThePublicServices(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	stream := grpcreflect.NewClient(f.dial(f.Controllers[0]).httpClient, f.Controllers[0].GetAPIURL()).NewStream(f.ctx)
 	defer stream.Close()

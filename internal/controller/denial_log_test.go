@@ -14,10 +14,13 @@ import (
 	"github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestDeniedCallsAreCountedAndDisplaceNoAuditRecord(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	const deniedCount = 1200
 	auditFile := filepath.Join(t.TempDir(), "audit.log")
 	f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--audit-log", auditFile}})
@@ -49,7 +52,9 @@ func TestDeniedCallsAreCountedAndDisplaceNoAuditRecord(t *testing.T) {
 }
 
 func TestDeniedCallsAndEveryAdoptAreLoggedAtAnyLevel(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--audit-log=", "--log-level=error"}})
 	reader, admin := f.dialAs(f.Controllers[0], pki.Identity{Role: pki.RoleReader, Name: "denied"}), f.dial(f.Controllers[0])
 	f.requireOutcome(getCallError(f, reader.Apply, &holdfastv1.ApplyRequest{}), "permission_denied")

@@ -19,6 +19,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/underlay"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 const blackHoleSize = 1400
@@ -97,7 +98,9 @@ func TestFollowerThatCannotRelayIsNotCurrent(t *testing.T) {
 }
 
 func TestSessionsAndLargeResponsesAreAnnouncedToTheDetector(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	controller, _ := f.findRoles()
 	requireGrowth := func(minByteCount float64, action func()) {
@@ -167,7 +170,9 @@ func TestVerdictsFormDuringAnUpgrade(t *testing.T) {
 }
 
 func TestStatusWarnsOfARemovedPeerAddress(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	leader, followers := f.findRoles()
 	followers[0].Kill()

@@ -7,11 +7,13 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
-	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestDistantControllersServeClientsAndAgents(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	const roundTrip = 120 * time.Millisecond
 	f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true})
 	for _, controller := range f.Controllers {

@@ -16,6 +16,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // dialWithoutSchemaVersion returns a stub that, without options, sends what the clients of earlier releases send.
@@ -24,6 +25,9 @@ func (f *fixture) dialWithoutSchemaVersion(controller *cluster.Controller, optio
 }
 
 func TestEarlierClientErasesNoField(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	_, followers := f.findRoles()
 	earlier, labels := f.dialWithoutSchemaVersion(followers[0]), map[string]string{"owner": "billing"}
@@ -96,6 +100,9 @@ func TestConcurrentPutOfAnEarlierClientErasesNoFieldBeforeTheRaise(t *testing.T)
 
 // The check of such a put begins with a read, whose failure must be a refusal too.
 func TestPutOfAnEarlierClientIsRefusedWithoutAMajorityBeforeTheRaise(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3, FeatureVersion: intent.FeatureVersion3})
 	leader, followers := f.findRoles()
 	earlier := f.dialWithoutSchemaVersion(followers[0])
@@ -105,6 +112,9 @@ func TestPutOfAnEarlierClientIsRefusedWithoutAMajorityBeforeTheRaise(t *testing.
 }
 
 func TestFieldCanBeClearedOnPurpose(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	controller := f.Controllers[0]
 	earlier, plain := f.dialWithoutSchemaVersion(controller), putHypervisor(0)

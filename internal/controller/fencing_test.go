@@ -21,6 +21,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func newQuotaRequest(tenant string, limit uint64) *holdfastv1.SetQuotaRequest {
@@ -56,7 +57,9 @@ func newFenceOption(fence uint64) connect.ClientOption {
 }
 
 func TestDelayedMaintenanceCallIsRefusedAfterALaterOne(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3, FeatureVersion: intent.FeatureVersion3})
 	leader, followers := f.findRoles()
 	f.startFleet(1)
@@ -117,7 +120,9 @@ func TestDelayedMaintenanceCallIsRefusedAfterALaterOne(t *testing.T) {
 }
 
 func TestMaintenanceCallOnAnotherObjectIsNoConflict(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	slow := f.dial(f.Controllers[0], newFenceOption(f.apply(putHypervisor(0))))
 	mustCall(f, f.client.Quotas().SetQuota, newQuotaRequest("acme", 100))

@@ -21,7 +21,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
-	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // testTimeout bounds one test on a machine that many test packages share.
@@ -48,7 +47,7 @@ func startFixture(t *testing.T, options cluster.Options) *fixture {
 	f.ctx = ctx
 	config, err := client.LoadConfig(f.ClientConfigFile)
 	f.requireNoError(err)
-	config.Dialer = sockets.GetDialer(ctx)
+	config.Dialer = virtualtime.GetDialer()
 	f.client, err = client.New(config)
 	f.requireNoError(err)
 	t.Cleanup(f.client.Close)
@@ -134,7 +133,7 @@ func (f *fixture) dialAs(controller *cluster.Controller, identity pki.Identity, 
 	f.requireNoError(err)
 	credentials, err := authority.Issue(identity)
 	f.requireNoError(err)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), ForceAttemptHTTP2: true, MaxConnsPerHost: 1, DialContext: sockets.GetDialer(f.ctx).DialContext}}
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), ForceAttemptHTTP2: true, MaxConnsPerHost: 1, DialContext: virtualtime.GetDialer().DialContext}}
 	f.t.Cleanup(httpClient.CloseIdleConnections)
 	url, options := controller.GetAPIURL(), append(options, client.WithSchemaVersion())
 	return stubs{

@@ -21,6 +21,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
@@ -161,7 +162,9 @@ func TestSwitchesAgreeWheneverAWaitSucceeds(t *testing.T) {
 }
 
 func TestRepeatedWaitAwaitsEveryFormerHolder(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	newPort := func(id, network, ip, hypervisor string, groups ...string) *holdfastv1.Operation {
 		return intenttest.Put(&holdfastv1.Port{Id: id, Network: network, Mac: "02:00:00:00:01:0" + id[len(id)-1:], Ips: []string{ip}, Hypervisor: hypervisor, SecurityGroups: groups})
@@ -195,7 +198,9 @@ func TestRepeatedWaitAwaitsEveryFormerHolder(t *testing.T) {
 }
 
 func TestRestoreKeepsAwaitingHypervisorsWhoseAgentsAreDown(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion3})
 	f.startFleet(2)
 	f.fleet.Kill()
@@ -268,7 +273,9 @@ func TestWaitIgnoresAnUnrelatedHostThatMissedTheUpgrade(t *testing.T) {
 }
 
 func TestWaitForANewResourceIgnoresAHostFromBeforeTheControllersStart(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--checkpoint-log-bytes=1"}})
 	f.startFleet(2)
 	f.fleet.Kill()
@@ -303,6 +310,9 @@ func (f *fixture) restartFromCheckpoint() {
 }
 
 func TestWaitAwaitsTheHolderOfAResourceThatWasDeletedBeforeTheControllersStart(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for name, restart := range map[string]func(*fixture){"restart": (*fixture).restartFromCheckpoint, "restore": (*fixture).restoreOnlyController} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInParallel(t)
@@ -318,7 +328,9 @@ func TestWaitAwaitsTheHolderOfAResourceThatWasDeletedBeforeTheControllersStart(t
 }
 
 func TestWaitIgnoresAHostThatHadADeletionBeforeItWentDown(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, ControllerArguments: []string{"--checkpoint-log-bytes=1"}})
 	f.startFleet(2)
 	version := f.apply(intenttest.Delete(intent.KindPort, "port-1"))
@@ -330,7 +342,9 @@ func TestWaitIgnoresAHostThatHadADeletionBeforeItWentDown(t *testing.T) {
 }
 
 func TestPlannedRestartKeepsTheVersionsThatSwitchesHaveConfirmed(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	f.apply(putHypervisor(0), putHypervisor(1))
 	f.restoreOnlyController() // Like that of an earlier release, its checkpoint has no trailer.
@@ -344,7 +358,9 @@ func TestPlannedRestartKeepsTheVersionsThatSwitchesHaveConfirmed(t *testing.T) {
 }
 
 func TestWaitAfterAForcedQuorumAwaitsTheSwitchesOfTheDiscardedLog(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	f.startFleet(2)
 	f.fleet.Kill()

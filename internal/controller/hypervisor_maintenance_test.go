@@ -11,11 +11,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/pki"
-	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestNewHypervisorInheritsNoMaintenance(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	f.apply(putHypervisor(0), putHypervisor(1))
 	mustCall(f, f.client.Switches().SetMaintenance, &holdfastv1.SetMaintenanceRequest{Hypervisors: []string{"hv-0", "hv-1"}})
@@ -25,7 +27,9 @@ func TestNewHypervisorInheritsNoMaintenance(t *testing.T) {
 }
 
 func TestMaintenanceSilencesTheCertificateWarning(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	f.apply(putHypervisor(0))
 	authority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())

@@ -11,6 +11,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // restoreOnlyController replaces the disk of a cluster of one by a new backup.
@@ -23,7 +24,9 @@ func (f *fixture) restoreOnlyController() {
 }
 
 func TestAdoptWaitsForAgentsThatHaveNoMasterYet(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	f.startFleet(2)
 	f.fleet.Kill()
@@ -55,7 +58,9 @@ func TestSwitchOfAnEarlierIncarnationIsNeverCurrent(t *testing.T) {
 }
 
 func TestRaiseSucceedsRightAfterAnAdoption(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion3})
 	f.startFleet(1)
 	f.requireNoError(f.fleet.WaitForVersion(f.ctx, f.apply(

@@ -13,6 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestWaitForVersionAcrossControllers(t *testing.T) {
@@ -57,6 +58,9 @@ func TestWaitForVersionAcrossControllers(t *testing.T) {
 }
 
 func TestSwitchInspection(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(fleetSize)
 	f.apply(putHypervisor(99))
@@ -99,6 +103,9 @@ func TestSwitchInspection(t *testing.T) {
 
 // The switch equals its agent's input, so only its version shows that it lacks a change.
 func TestVerifyReportsALaggingSwitch(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true})
 	f.startFleet(1, "--master-timeout=1h")
 	var master, other *cluster.Controller
@@ -134,6 +141,9 @@ func TestVerifyReportsALaggingSwitch(t *testing.T) {
 }
 
 func TestMonitoringShowsAFailover(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(fleetSize)
 	leader, followers := f.findRoles()

@@ -9,9 +9,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestLabelsBeforeTheRaiseHaveARecordedRejection(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion2})
 	labels := map[string]string{"owner": "nova"}
 	put := intenttest.Put(&holdfastv1.SecurityGroup{Id: "g", Tenant: "t", Labels: labels})

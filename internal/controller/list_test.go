@@ -14,9 +14,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestPageOfAVersionThatIsGoneFails(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for _, featureVersion := range []uint32{intent.FeatureVersion2, intent.SupportedFeatureVersion} {
 		t.Run(fmt.Sprint(featureVersion), func(t *testing.T) {
 			t.Parallel()
@@ -55,7 +59,9 @@ func TestPageOfAVersionThatIsGoneFails(t *testing.T) {
 
 // Another cluster has the same versions with another history, as a restored one has.
 func TestPageTokenOfAnotherHistoryFails(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	original, restored := startFixture(t, cluster.Options{VoterCount: 1}), startFixture(t, cluster.Options{VoterCount: 1})
 	original.apply(putHypervisor(0), putHypervisor(1))
 	request := &holdfastv1.ListRequest{PageSize: 1}
@@ -68,7 +74,9 @@ func TestPageTokenOfAnotherHistoryFails(t *testing.T) {
 }
 
 func TestPageWithStatusStaysWithinItsSizeLimit(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	const portCount = 5000
 	f, hypervisor := startFixture(t, cluster.Options{VoterCount: 1}), strings.Repeat("h", 250)
 	f.apply(intenttest.Put(&holdfastv1.Hypervisor{Id: hypervisor, TunnelIp: "192.0.2.1"}), putNetwork("n", "10.0.0.0/16"))
@@ -93,7 +101,9 @@ func TestPageWithStatusStaysWithinItsSizeLimit(t *testing.T) {
 }
 
 func TestUnknownFilterIsRejected(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	list, watch, filter := new(holdfastv1.ListRequest), new(holdfastv1.WatchRequest), protowire.AppendString(protowire.AppendTag(nil, 99, protowire.BytesType), "a")
 	list.ProtoReflect().SetUnknown(filter)
@@ -104,7 +114,9 @@ func TestUnknownFilterIsRejected(t *testing.T) {
 
 // A restore names the history, which feature version 1 has not. A watcher from before it must not take that for its own.
 func TestWatchFromAnUnnamedHistoryDoesNotContinueInANamedOne(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	original := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion1})
 	restored := startFixture(t, cluster.Options{VoterCount: 1})
 	for range 10 {

@@ -14,6 +14,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 const fleetSize = 40
@@ -57,7 +58,7 @@ func (f *fixture) prepareController() (*cluster.Controller, *holdfastv1.Member) 
 	f.requireNoError(err)
 	controller := &cluster.Controller{
 		Controller: addresses, Index: index, DataDirectory: f.t.TempDir(), RuntimeDirectory: f.t.TempDir(),
-		LogFile: filepath.Join(f.Topology.Directory, addresses.Name+".log"),
+		LogFile: filepath.Join(f.Topology.Directory, addresses.Name+".log"), Launcher: f.Launcher,
 	}
 	controller.Command = slices.Concat([]string{f.Binary},
 		f.Topology.BuildControllerArguments(index, controller.DataDirectory, controller.RuntimeDirectory), []string{"--hold-down=500ms"})
@@ -73,6 +74,9 @@ func (f *fixture) startController(controller *cluster.Controller) {
 }
 
 func TestNonVoterJoinsDrainsAndLeavesOnline(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(fleetSize)
 	writeCount, stopLoad, admin := f.countSwitchWrites(), f.startLoad(), f.dial(f.Controllers[0])
@@ -115,6 +119,9 @@ func TestNonVoterJoinsDrainsAndLeavesOnline(t *testing.T) {
 }
 
 func TestVoterIsReplacedOnline(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	stopLoad, admin := f.startLoad(), f.dial(f.Controllers[0])
 	f.Controllers[2].Kill()
@@ -149,6 +156,9 @@ func TestVoterIsReplacedOnline(t *testing.T) {
 }
 
 func TestPromoteMemberReturnsOnceTheMemberVotes(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
 	members := mustCall(f, f.dial(f.Controllers[0]).PromoteMember, &holdfastv1.PromoteMemberRequest{Name: f.Controllers[1].Name}).Members
 	if !members[1].Voter {
@@ -157,6 +167,9 @@ func TestPromoteMemberReturnsOnceTheMemberVotes(t *testing.T) {
 }
 
 func TestDrainMovesLeadershipAndOnlyThatControllersAgents(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(fleetSize)
 	leader, followers := f.findRoles()
@@ -184,6 +197,9 @@ func TestDrainMovesLeadershipAndOnlyThatControllersAgents(t *testing.T) {
 }
 
 func TestRollingRestartFailsNoWriteAndRewritesNothing(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(fleetSize)
 	writeCount, stopLoad := f.countSwitchWrites(), f.startLoad()
@@ -242,6 +258,9 @@ func (f *fixture) adoptHeldAgents(writeCount uint64) (adoptedWriteCount uint64) 
 }
 
 func TestRestoredBackupIsANewIncarnationThatAgentsMustAdopt(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(fleetSize)
 	path := f.saveBackup()
@@ -272,6 +291,9 @@ func TestRestoredBackupIsANewIncarnationThatAgentsMustAdopt(t *testing.T) {
 }
 
 func TestForcedQuorumKeepsTheIntent(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(fleetSize)
 	survivor, writeCount := f.Controllers[0], f.countSwitchWrites()

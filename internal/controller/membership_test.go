@@ -22,6 +22,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func listRoles(members []*holdfastv1.Member) (roles []string) {
@@ -39,6 +40,9 @@ func (f *fixture) forceQuorum(controller *cluster.Controller, clusterID string) 
 }
 
 func TestPeerServiceAdmitsOnlyMembers(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
 	voter, removed := f.Controllers[0], f.Controllers[1]
 	mustCall(f, f.dial(voter).RemoveMember, &holdfastv1.RemoveMemberRequest{Name: removed.Name})
@@ -68,6 +72,9 @@ func TestPeerServiceAdmitsOnlyMembers(t *testing.T) {
 }
 
 func TestReplacementTakesTheRoleOfANonVoter(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
 	admin := f.dial(f.Controllers[0])
 	joiner, member := f.prepareController()
@@ -83,6 +90,9 @@ func TestReplacementTakesTheRoleOfANonVoter(t *testing.T) {
 }
 
 func TestWaitingReplacementDoesNotContinueAfterALaterMemberCall(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
 	admin := f.dial(f.Controllers[0])
 	joiner, member := f.prepareController()
@@ -102,7 +112,9 @@ func TestWaitingReplacementDoesNotContinueAfterALaterMemberCall(t *testing.T) {
 }
 
 func TestMemberCallWithSeveralStepsDoesNotConflictWithItself(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
 	for range 16 {
 		defer f.startLoad()()
@@ -118,6 +130,9 @@ func TestMemberCallWithSeveralStepsDoesNotConflictWithItself(t *testing.T) {
 }
 
 func TestPendingReplacementIsNotTakenForAnother(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	admin := f.dial(f.Controllers[0])
 	joiner, member := f.prepareController()
@@ -189,6 +204,9 @@ func TestControllerThatLacksTheFeatureVersionGetsNoVote(t *testing.T) {
 }
 
 func TestRestoreRefusesARevokedMember(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	_, member := f.prepareController()
 	mustCall(f, f.dial(f.Controllers[0]).Revoke, &holdfastv1.RevokeRequest{Role: "controller", Name: member.Name})

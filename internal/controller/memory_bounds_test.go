@@ -2,7 +2,6 @@ package controller_test
 
 import (
 	"bytes"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,6 +17,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // countSurvivingWatches opens streamCount watches without reading them, and
@@ -78,7 +78,7 @@ func TestAgentFramesAreBounded(t *testing.T) {
 	// sendPartialFrame sends all but the last byte of a frame.
 	sendPartialFrame := func() error {
 		const frameBytes = 48 << 20
-		connection, err := tls.Dial("tcp", f.Controllers[0].AgentAddress, credentials.NewClientConfig(""))
+		connection, err := virtualtime.DialTLS(f.Controllers[0].AgentAddress, credentials.NewClientConfig(""))
 		f.requireNoError(err)
 		t.Cleanup(func() { connection.Close() })
 		f.requireNoError(connection.SetDeadline(time.Now().Add(testTimeout)))

@@ -12,10 +12,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestPortStatusSurvivesEveryFailover(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.startFleet(6)
 	for _, id := range []string{"port-0", "port-1", "port-2", "port-3", "port-4", "port-5"} {
@@ -61,7 +64,9 @@ func TestPortStatusSurvivesEveryFailover(t *testing.T) {
 }
 
 func TestWaitForPortCoversItsMigrationTarget(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	f.startFleet(2)
 	migrating := putPort(0)

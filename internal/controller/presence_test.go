@@ -14,9 +14,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: pki.RoleAdmin, Name: "caller"}).httpClient
 	callMethod := func(method, body string) (int, string) {
@@ -71,6 +75,9 @@ func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
 }
 
 func TestJSONRequestsNameUnknownFieldsAndUnsupportedFeatures(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: pki.RoleAdmin, Name: "caller"}).httpClient
 	for resource, expected := range map[string]string{
@@ -89,6 +96,9 @@ func TestJSONRequestsNameUnknownFieldsAndUnsupportedFeatures(t *testing.T) {
 }
 
 func TestJSONRequestWithByteOrderMarkIsAccepted(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	httpClient := f.dialAs(f.Controllers[0], pki.Identity{Role: pki.RoleReader, Name: "caller"}).httpClient
 	status, body := f.postJSON(httpClient, f.Controllers[0], "/holdfast.v1.IntentService/List", "\ufeff{\"kind\": \"port\"}\r\n")

@@ -22,6 +22,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // proxyAPI restarts controller behind a proxy at its API address, which discards what the controller called blockedName sends.
@@ -35,8 +36,9 @@ func (f *fixture) proxyAPI(controller *cluster.Controller, blockedName *atomic.P
 	f.requireNoError(controller.Stop(f.ctx))
 	serverConfig := own.NewServerConfig()
 	serverConfig.NextProtos = []string{"h2", "http/1.1"}
-	listener, err := tls.Listen("tcp", controller.APIAddress, serverConfig)
+	listener, err := virtualtime.GetNetwork().Listen("tcp", controller.APIAddress)
 	f.requireNoError(err)
+	listener = tls.NewListener(listener, serverConfig)
 	f.t.Cleanup(func() { listener.Close() })
 	forwardConnection := func(outer *tls.Conn) error {
 		defer outer.Close()
@@ -53,7 +55,7 @@ func (f *fixture) proxyAPI(controller *cluster.Controller, blockedName *atomic.P
 		}
 		clientConfig := credentials.NewClientConfig("")
 		clientConfig.NextProtos = strings.Fields(outer.ConnectionState().NegotiatedProtocol)
-		inner, err := tls.Dial("tcp", innerAddress, clientConfig)
+		inner, err := virtualtime.DialTLS(innerAddress, clientConfig)
 		if err != nil {
 			return err
 		}
@@ -85,7 +87,9 @@ func (w blockableWriter) Write(data []byte) (int, error) {
 }
 
 func TestFollowerKnowsThePortsOfAFollowerThatItCannotReach(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	const hypervisorCount = 3
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	var blockedNames [3]atomic.Pointer[string]

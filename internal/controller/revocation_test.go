@@ -22,11 +22,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
-	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestEveryNameOfACertificateCanBeRevoked(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	longName := strings.Repeat("n", 255)
 	for _, name := range []string{"carol ", longName} {
@@ -65,10 +67,12 @@ func (f *fixture) addAuthority(identity pki.Identity) (credentials *pki.Credenti
 }
 
 func TestRemovalOfACAClosesItsAPIConnections(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	credentials, removeAuthority := f.addAuthority(pki.Identity{Role: pki.RoleAdmin, Name: "carol"})
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.NewClientConfig(""), ForceAttemptHTTP2: true}}
+	httpClient := &http.Client{Transport: virtualtime.NewTransport(credentials.NewClientConfig(""))}
 	t.Cleanup(httpClient.CloseIdleConnections)
 	service := api.NewIntentServiceClient(httpClient, f.Controllers[0].GetAPIURL())
 	f.waitUntil(func() error { return getCallError(f, service.List, &holdfastv1.ListRequest{}) })
@@ -85,12 +89,14 @@ func TestRemovalOfACAClosesItsAPIConnections(t *testing.T) {
 }
 
 func TestRemovalOfACAClosesItsAgentConnections(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	credentials, removeAuthority := f.addAuthority(pki.Identity{Role: pki.RoleAgent, Name: "hv-0"})
 	var connection *tls.Conn
 	f.waitUntil(func() (err error) {
-		if connection, err = tls.Dial("tcp", f.Controllers[0].AgentAddress, credentials.NewClientConfig("")); err != nil {
+		if connection, err = virtualtime.DialTLS(f.Controllers[0].AgentAddress, credentials.NewClientConfig("")); err != nil {
 			return err
 		}
 		t.Cleanup(func() { connection.Close() })
@@ -108,7 +114,9 @@ func TestRemovalOfACAClosesItsAgentConnections(t *testing.T) {
 }
 
 func TestStartingControllerGivesNoStatusToARevokedIdentity(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	_, followers := f.findRoles()
 	mustCall(f, f.client.Cluster().Revoke, &holdfastv1.RevokeRequest{Role: "admin", Name: "carol"})
@@ -126,7 +134,9 @@ func TestStartingControllerGivesNoStatusToARevokedIdentity(t *testing.T) {
 }
 
 func TestChangeOfTheCAEndsOldSessionsAndKeepsTheCluster(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	getFile := func(controller *cluster.Controller, flag string) string {
 		return controller.Command[slices.Index(controller.Command, flag)+1]
@@ -175,7 +185,7 @@ func TestChangeOfTheCAEndsOldSessionsAndKeepsTheCluster(t *testing.T) {
 	}
 	credentials, err := pki.LoadCredentials(adminFiles)
 	f.requireNoError(err)
-	admin, err := client.New(client.Config{Endpoints: []string{f.Controllers[0].GetAPIURL()}, TLS: credentials.NewClientConfig("")})
+	admin, err := client.New(client.Config{Endpoints: []string{f.Controllers[0].GetAPIURL()}, TLS: credentials.NewClientConfig(""), Dialer: virtualtime.GetDialer()})
 	f.requireNoError(err)
 	defer admin.Close()
 	replaceFile(agentFiles.CAFile, adminFiles.CAFile)
@@ -208,7 +218,9 @@ func TestChangeOfTheCAEndsOldSessionsAndKeepsTheCluster(t *testing.T) {
 }
 
 func TestResumeAsksTheMembersForARevocation(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	running, stopped, rebooted := f.Controllers[0], f.Controllers[1], f.Controllers[2]
 	f.requireNoError(rebooted.PowerOff())

@@ -1,7 +1,6 @@
 package controller_test
 
 import (
-	"os/exec"
 	"regexp"
 	"testing"
 	"time"
@@ -10,6 +9,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func (f *fixture) waitUntilSafeToStop(candidate *cluster.Controller) {
@@ -24,7 +24,7 @@ func (f *fixture) requireUnsafeToStop(candidate *cluster.Controller) {
 	f.t.Helper()
 	for index, startedAt := 0, time.Now(); index < len(f.Controllers) || time.Since(startedAt) < time.Second; index++ {
 		endpoint := f.Controllers[index%len(f.Controllers)].APIAddress
-		var exitError *exec.ExitError
+		var exitError interface{ ExitCode() int }
 		require.ErrorAs(f.t, f.runHoldfast("status", "--safe-to-stop", candidate.Name, "--config", f.ClientConfigFile, "--endpoints", endpoint), &exitError)
 		require.Contains(f.t, []int{4, 7}, exitError.ExitCode(), "no quorum, or unsafe")
 	}
@@ -38,6 +38,9 @@ func (f *fixture) waitForUnsafeReason(candidate *cluster.Controller, pattern str
 }
 
 func TestStopAndRemovalNeedTheLinksBetweenTheRemainingVoters(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true})
 	leader, followers := f.findRoles()
 	for _, direction := range [][2]*cluster.Controller{{followers[0], followers[1]}, {followers[1], followers[0]}} {

@@ -12,7 +12,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
-	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // acquireSession takes the next epoch of hypervisor at controller, as an agent whose switch has switchVersion.
@@ -21,7 +21,7 @@ func (f *fixture) acquireSession(controller *cluster.Controller, hypervisor stri
 	f.requireNoError(err)
 	credentials, err := authority.Issue(pki.Identity{Role: pki.RoleAgent, Name: hypervisor})
 	f.requireNoError(err)
-	connection, err = tls.Dial("tcp", controller.AgentAddress, credentials.NewClientConfig(""))
+	connection, err = virtualtime.DialTLS(controller.AgentAddress, credentials.NewClientConfig(""))
 	f.requireNoError(err)
 	f.t.Cleanup(func() { connection.Close() })
 	f.requireNoError(connection.SetDeadline(time.Now().Add(testTimeout)))
@@ -49,7 +49,9 @@ func (f *fixture) acquireSession(controller *cluster.Controller, hypervisor stri
 }
 
 func TestSwitchStaysStaleWhileItsAgentChangesMasters(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.apply(putHypervisor(0))
 	sessionCount := 0
@@ -79,8 +81,10 @@ func TestSwitchStaysStaleWhileItsAgentChangesMasters(t *testing.T) {
 }
 
 func TestMasterAsksManyAgentsAtOnce(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	const agentCount = 16
-	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	var readers []*protocol.Reader
 	var hypervisors []string
@@ -104,7 +108,9 @@ func TestMasterAsksManyAgentsAtOnce(t *testing.T) {
 }
 
 func TestSwitchThatReturnsWithoutOldChangesIsStaleAtOnce(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	controller := f.Controllers[0]
 	f.apply(putHypervisor(0), putNetwork("shared", "10.0.0.0/24"))
@@ -118,7 +124,9 @@ func TestSwitchThatReturnsWithoutOldChangesIsStaleAtOnce(t *testing.T) {
 }
 
 func TestSwitchFromBeforeAForcedQuorumIsNeverCurrent(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	controller := f.Controllers[0]
 	f.apply(putHypervisor(0))

@@ -12,6 +12,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/testbed/browsertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 type pageHistory struct {
@@ -52,7 +53,9 @@ func (h pageHistory) isAnswering(name string) bool {
 }
 
 func TestStatusPageTellsAStopFromACrash(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	observer, stopped, crashed := f.Controllers[0], f.Controllers[1], f.Controllers[2]
 	mustCall(f, f.client.Cluster().Drain, &holdfastv1.DrainRequest{Controller: crashed.Name})

@@ -2,7 +2,6 @@ package controller_test
 
 import (
 	"fmt"
-	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -23,7 +22,7 @@ func TestLeaderWithASlowDiskIsReplacedAndNamed(t *testing.T) {
 	})
 	f.waitUntil(func() error {
 		_, metrics := f.fetchMonitor(followers[0], "/metrics")
-		output, err := exec.CommandContext(f.ctx, f.Binary, "status", "--config", f.ClientConfigFile).CombinedOutput()
+		output, err := f.RunCommand(f.ctx, "status", "--config", f.ClientConfigFile)
 		text := metrics + string(output)
 		for _, expected := range []string{
 			fmt.Sprintf(`holdfast_suspected{cause="slow_disk",controller=%q} 1`, slow.Name),

@@ -10,10 +10,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestTraceConfirmsNoDropOnASwitchThatLacksTheIntent(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	operations := []*holdfastv1.Operation{putNetwork("shared", "10.0.0.0/24"), intenttest.Put(&holdfastv1.SecurityGroup{Id: "open", Tenant: "acme"})}
 	var fleets []*cluster.Fleet

@@ -15,10 +15,14 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // The request without the field stands for a copy at a controller whose release accepts that field.
 func TestRejectionOfAnUnsupportedFieldIsFinalForEveryRelease(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
 	for _, featureVersion := range []uint32{intent.FeatureVersion1, intent.FeatureVersion4} {
 		t.Run(fmt.Sprint("feature version ", featureVersion), func(t *testing.T) {
 			clustertest.RunInParallel(t)

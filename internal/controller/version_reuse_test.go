@@ -16,6 +16,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // restoreAs replaces the disk of a cluster of one by the backup at path.
@@ -71,7 +72,9 @@ func (f *fixture) requireUnknownVersion(lostVersion uint64) {
 }
 
 func TestRestoreReusesNoVersion(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion4})
 	keptVersion := f.apply(putNetwork("kept", "10.0.0.0/24"))
 	path := f.saveBackup()
@@ -90,7 +93,9 @@ func TestRestoreReusesNoVersion(t *testing.T) {
 }
 
 func TestWaitRefusesAVersionThatAnEarlierRestoreHasLost(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion4})
 	var keptVersions, lostVersions []uint64
 	for _, clusterID := range []string{"first", "second"} {
@@ -112,7 +117,9 @@ func TestWaitRefusesAVersionThatAnEarlierRestoreHasLost(t *testing.T) {
 }
 
 func TestRestoreOfAnEmptyBackupReusesNoVersion(t *testing.T) {
-	clustertest.RunInParallel(t)
+	if virtualtime.Delegate(t) {
+		return
+	}
 	requireRestoreReusesNoVersion(t, intent.FeatureVersion4)
 }
 

@@ -16,12 +16,15 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 var errStopWatch = errors.New("the test has ended the watch")
 
 func TestWatchResumesOnEveryController(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	f.apply(putNetwork("first", "10.0.0.0/24"))
 	listed, err := f.client.List(f.ctx, &holdfastv1.ListRequest{})
@@ -65,7 +68,9 @@ func TestWatchResumesOnEveryController(t *testing.T) {
 }
 
 func TestListPagesAndWatchesOfOneCluster(t *testing.T) {
-	t.Parallel()
+	if virtualtime.Delegate(t) {
+		return
+	}
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	first, second := f.dial(f.Controllers[0]), f.dial(f.Controllers[1])
 	version := f.apply(putNetwork("a", "10.0.0.0/24"), putNetwork("b", "10.0.0.0/24"), putNetwork("d", "10.0.0.0/24"))

@@ -63,12 +63,13 @@ type Cluster struct {
 	Controllers []*Controller
 	// Binary is the absolute path of holdfast.
 	Binary string
+	// Launcher runs Binary.
+	Launcher process.Launcher
 	// ClientConfigFile is the administrator's client.yaml.
 	ClientConfigFile string
 	// HTTPClient presents the administrator's certificate.
 	HTTPClient *http.Client
 
-	launcher    process.Launcher
 	ports       topology.PortReservations
 	links       [][]link.Link // By source and destination index.
 	proxies     sync.WaitGroup
@@ -80,7 +81,7 @@ type Cluster struct {
 // ready. ctx bounds only the start. The caller must call Close.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	proxyContext, stopProxies := context.WithCancel(context.WithoutCancel(ctx))
-	c := &Cluster{launcher: cmp.Or(options.Launcher, process.System), stopProxies: stopProxies}
+	c := &Cluster{Launcher: cmp.Or(options.Launcher, process.System), stopProxies: stopProxies}
 	err := c.prepareControllers(ctx, options)
 	if err == nil && options.ProxyPeers {
 		err = c.startProxies(proxyContext)
@@ -122,7 +123,7 @@ func (c *Cluster) prepareControllers(ctx context.Context, options Options) (err 
 		controller := &Controller{
 			Controller:       addresses,
 			Index:            index,
-			launcher:         c.launcher,
+			Launcher:         c.Launcher,
 			DataDirectory:    c.getDataDirectory(addresses.Name),
 			RuntimeDirectory: c.getRuntimeDirectory(options, addresses.Name),
 			LogFile:          c.getLogFile(addresses.Name),
@@ -243,7 +244,7 @@ func (c *Cluster) ReserveAddress() (string, error) { return c.ports.ReserveFreeA
 
 // StartChild runs holdfast with arguments, logging to name.log. Close kills it.
 func (c *Cluster) StartChild(name string, arguments []string, environment ...string) (*process.Process, error) {
-	child, err := c.launcher.Start(nil, append([]string{c.Binary}, arguments...), c.getLogFile(name), environment...)
+	child, err := c.Launcher.Start(nil, append([]string{c.Binary}, arguments...), c.getLogFile(name), environment...)
 	if err == nil {
 		c.children = append(c.children, child)
 	}
@@ -252,7 +253,7 @@ func (c *Cluster) StartChild(name string, arguments []string, environment ...str
 
 // RunCommand runs holdfast with arguments, and returns its standard output and standard error.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
-	return c.launcher.Run(ctx, append([]string{c.Binary}, arguments...))
+	return c.Launcher.Run(ctx, append([]string{c.Binary}, arguments...))
 }
 
 // GetCrashError joins the errors of the controllers that exited by themselves.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,10 +31,11 @@ type Controller struct {
 	LogFile          string
 	// Command starts the controller. A test may change it while the controller is down.
 	Command []string
+	// Launcher runs Command. Default: process.System.
+	Launcher process.Launcher
 	// Host is nil without Options.Underlay.
 	Host *underlay.Host
 
-	launcher     process.Launcher
 	environment  []string
 	preparations []func() error
 	syncDelay    process.SyncDelay
@@ -54,7 +56,7 @@ func (c *Controller) Start() error {
 	if err := c.disk.beginObservation(c.DataDirectory); err != nil {
 		return err
 	}
-	started, err := c.launcher.Start(c.preparations, c.Command, c.LogFile, c.environment...)
+	started, err := cmp.Or(c.Launcher, process.System).Start(c.preparations, c.Command, c.LogFile, c.environment...)
 	if err != nil {
 		return err
 	}

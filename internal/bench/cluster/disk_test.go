@@ -6,15 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nalora-cloud/holdfast/internal/bench/process"
 )
 
 func TestPowerOffDropsUnsyncedWrites(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "appended"), []byte("old "), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "recycled"), []byte("previous content"), 0o600))
-	controller := &Controller{launcher: process.System,
+	controller := &Controller{
 		DataDirectory: directory, RuntimeDirectory: t.TempDir(), LogFile: filepath.Join(t.TempDir(), "log"),
 		Command: []string{"sh", "-ec", `cd "$0"
 			printf lost >> appended

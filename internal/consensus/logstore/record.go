@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
@@ -127,7 +129,11 @@ func (f *RecordFile) Update(state *schema.DiskState) error {
 		data = binary.LittleEndian.AppendUint64(data, number)
 	}
 	data = binary.LittleEndian.AppendUint64(appendChecksum(data, recordTable), f.identity)
-	data = binary.LittleEndian.AppendUint64(data, uint64(time.Now().UnixNano()))
+	var now unix.Timeval // The file's change time is from the kernel's clock, also in a test in virtual time.
+	if err := unix.Gettimeofday(&now); err != nil {
+		return err
+	}
+	data = binary.LittleEndian.AppendUint64(data, uint64(now.Nano()))
 	_, err := f.file.WriteAt(appendChecksum(data, bindingTable), 0)
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/dial"
 	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 )
@@ -105,8 +106,8 @@ func (t *Transport) RequestMemberReport(name string) (*schema.Report, error) {
 }
 
 // QueryMember asks a member of any cluster for its report, from a process that runs no transport.
-func QueryMember(credentials *pki.Credentials, member *schema.Member, timeout time.Duration) (*schema.Report, error) {
-	t := New(Config{Credentials: credentials})
+func QueryMember(credentials *pki.Credentials, adapter dial.DialerAdapter, member *schema.Member, timeout time.Duration) (*schema.Report, error) {
+	t := New(Config{Credentials: credentials, DialerAdapter: adapter})
 	defer t.cancel()
 	defer time.AfterFunc(timeout, t.cancel).Stop()
 	return t.requestReport(member.Name, member.PeerAddress)

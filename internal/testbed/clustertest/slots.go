@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/slot"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 // coresPerSlot covers the 3.4 cores that a small loaded cluster uses, also while a host takes two thirds of them.
@@ -17,6 +18,9 @@ var slotDirectory string
 // Call it in a test or in its subtests, not in both.
 func RunInParallel(t *testing.T) {
 	t.Parallel()
+	if virtualtime.IsActive() {
+		return
+	}
 	if slotDirectory == "" {
 		t.Fatal("TestMain must call clustertest.Main")
 	}

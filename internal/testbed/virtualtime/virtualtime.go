@@ -62,7 +62,7 @@ func IsActive() bool { return os.Getenv(childVariable) != "" }
 // Main runs the tests, and then removes the child's binary.
 func Main(m *testing.M) {
 	if IsActive() {
-		http.DefaultTransport.(*http.Transport).DialContext = sockets.GetDialer(WithNetwork(context.Background())).DialContext
+		http.DefaultTransport.(*http.Transport).DialContext = GetDialer().DialContext
 	}
 	defer func() { _ = os.RemoveAll(temporaryDirectory) }() // It is empty unless a test has built the binary.
 	m.Run()
