@@ -55,16 +55,6 @@ func (c *connection) compactChanges(changes view.Changes) view.Changes {
 	return changes.Compact(c.release.ProtocolVersion >= protocol.Version3)
 }
 
-// subscribeLocked gives c a subscriber if it has an open or granted Hello and no subscriber. The caller holds subscriptionMutex and mutex.
-func (srv *Server) subscribeLocked(c *connection) {
-	if (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil {
-		c.subscriber = srv.store.Subscribe(c.hypervisor, c.inventory, c.recordChange)
-		if c.inventory.HasMissedPatch() {
-			srv.recordSnapshotFallback(c, "the history lacks a change of a version that it should cover")
-		}
-	}
-}
-
 // recordSnapshotFallback reports a snapshot that a defect makes longer than
 // necessary. The result is still right, so nothing else would show it before
 // a failover at peak load does. The caller holds Server.mutex.

@@ -1,9 +1,13 @@
 package session
 
-import "time"
+import (
+	"runtime"
 
-// maxSubscribeDuration is the time after which subscribeQueued releases the server's lock.
-const maxSubscribeDuration = 3 * time.Millisecond
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// subscriptionsPerCore bounds a batch, which then holds the server's lock for about a millisecond.
+const subscriptionsPerCore = 6
 
 // queuedSubscription is the subscription for one Hello. done is closed once it has been made or dropped.
 type queuedSubscription struct {
@@ -26,14 +30,39 @@ func (srv *Server) subscribeQueued() {
 	for isEmpty := false; !isEmpty; {
 		srv.subscriptionMutex.Lock()
 		srv.mutex.Lock()
-		for start := time.Now(); !isEmpty && time.Since(start) < maxSubscribeDuration; isEmpty = len(srv.subscriptionQueue) == 0 {
-			next := srv.subscriptionQueue[0]
-			srv.subscriptionQueue[0] = queuedSubscription{}
-			srv.subscriptionQueue = srv.subscriptionQueue[1:]
-			srv.subscribeLocked(next.connection)
-			close(next.done)
-		}
+		batch := srv.subscriptionQueue[:min(len(srv.subscriptionQueue), subscriptionsPerCore*runtime.GOMAXPROCS(0))]
+		srv.subscribeBatch(batch)
+		srv.subscriptionQueue = srv.subscriptionQueue[len(batch):]
+		isEmpty = len(srv.subscriptionQueue) == 0
 		srv.mutex.Unlock()
 		srv.subscriptionMutex.Unlock()
+		for _, queued := range batch {
+			close(queued.done)
+		}
+		clear(batch)
+	}
+}
+
+// subscribeBatch gives a subscriber to each connection that has an open or granted Hello and none yet.
+// The caller holds subscriptionMutex and mutex.
+func (srv *Server) subscribeBatch(batch []queuedSubscription) {
+	var connections []*connection
+	var subscriptions []view.Subscription
+	for _, queued := range batch {
+		// A connection whose first Hello was refused may be queued twice.
+		if c := queued.connection; (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil && c.subscribed == queued.done {
+			connections = append(connections, c)
+			subscriptions = append(subscriptions, view.Subscription{Hypervisor: c.hypervisor, Inventory: c.inventory, Notify: c.recordChange})
+		}
+	}
+	if len(subscriptions) == 0 {
+		return
+	}
+	srv.store.SubscribeAll(subscriptions)
+	for index, c := range connections {
+		c.subscriber = subscriptions[index].Subscriber
+		if c.inventory.HasMissedPatch() {
+			srv.recordSnapshotFallback(c, "the history lacks a change of a version that it should cover")
+		}
 	}
 }

@@ -171,7 +171,10 @@ func (s *Store) encodeDeferred(subscriber *Subscriber) (images []*image) {
 // findSubscribed returns the index of the partition with id, or 0 unless it is in subscriber's view.
 func (s *Store) findSubscribed(subscriber *Subscriber, id entry.PartitionID) partitionIndex {
 	index := s.partitions.findIndex(id)
-	if index == 0 || s.links.Find(s.partitions.get(index).subscribers, subscriber.index) == nil {
+	if index == 0 {
+		return 0
+	}
+	if p := s.partitions.get(index); s.getViewArena(p).Find(p.views, subscriber.index) == nil {
 		return 0
 	}
 	return index

@@ -22,8 +22,9 @@ import (
 )
 
 var (
-	profileName = flag.String("profile", "small", "the workload profile of the benchmarks, such as nalora or nalora-10x")
-	bulkLoad    = flag.String("bulk-load", string(workload.BulkBoth), "the large transactions of BenchmarkStore: both or transaction")
+	profileName           = flag.String("profile", "small", "the workload profile of the benchmarks, such as nalora or nalora-10x")
+	bulkLoad              = flag.String("bulk-load", string(workload.BulkBoth), "the large transactions of BenchmarkStore: both or transaction")
+	subscriptionBatchSize = flag.Int("subscription-batch", 48, "the number of subscriptions that the takeover of BenchmarkStore makes at once")
 )
 
 const (
@@ -163,8 +164,16 @@ func BenchmarkStore(b *testing.B) {
 
 		subscribers := make([]*view.Subscriber, len(takenOver))
 		measure("takeover-µs", perItem(len(takenOver)), func() {
+			subscriptions := make([]view.Subscription, len(takenOver))
 			for index, hypervisor := range takenOver {
-				subscribers[index] = r.subscribe(hypervisor, inventories[index])
+				subscriptions[index] = view.Subscription{Hypervisor: hypervisor, Inventory: inventories[index], Notify: func() {}}
+			}
+			for batch := range slices.Chunk(subscriptions, *subscriptionBatchSize) {
+				r.store.SubscribeAll(batch)
+			}
+			for index, subscription := range subscriptions {
+				subscribers[index] = subscription.Subscriber
+				r.chunks = r.store.TakeChanges(subscription.Subscriber, r.chunks[:0]).Chunks
 			}
 		})
 		collectGarbage()

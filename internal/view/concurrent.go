@@ -92,7 +92,7 @@ func (s *Store) applyConcurrently(update *Update) {
 	})
 	for position := range effects {
 		if position+lookahead < len(effects) {
-			s.links.PrefetchSlots(s.partitions.get(r.entryChanges[position+lookahead].partition).subscribers)
+			s.prefetchViews(r.entryChanges[position+lookahead].partition)
 		}
 		if effects[position].isChanged {
 			s.publishEffect(r.entryChanges[position].partition, &effects[position])
@@ -169,7 +169,7 @@ func (s *Store) publishEdges(edges []edge, difference int32) {
 		}
 		changed := edges[position]
 		s.recordEdge(&changed, difference)
-		if s.partitions.get(changed.parent).subscribers.Len() == 0 {
+		if s.partitions.get(changed.parent).views.Len() == 0 {
 			continue
 		}
 		subscribed = append(subscribed, changed)

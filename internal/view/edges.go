@@ -62,7 +62,8 @@ func (s *Store) recordEdge(changed *edge, difference int32) {
 
 // appendSubscribers appends the Subscriber.index of each view that has the partition at index.
 func (s *Store) appendSubscribers(indexes []uint32, index partitionIndex) []uint32 {
-	for _, slot := range s.links.GetSlots(s.partitions.get(index).subscribers) {
+	p := s.partitions.get(index)
+	for _, slot := range s.getViewArena(p).GetSlots(p.views) {
 		if slot.Key != 0 {
 			indexes = append(indexes, slot.Key)
 		}
@@ -81,10 +82,10 @@ func (s *Store) changeViews(subscriberIndexes []uint32, index partitionIndex, di
 	}
 	p, start := s.partitions.get(index), len(s.crossedSubscribers)
 	if difference > 0 {
-		s.links.Reserve(&p.subscribers, len(subscriberIndexes))
+		s.getViewArena(p).Reserve(&p.views, len(subscriberIndexes))
 	}
 	for _, subscriberIndex := range subscriberIndexes {
-		count, wasInView := s.links.Insert(&p.subscribers, subscriberIndex)
+		count, wasInView := s.getViewArena(p).Insert(&p.views, subscriberIndex)
 		*count += uint32(difference)
 		if *count == 0 || !wasInView {
 			s.crossedSubscribers = append(s.crossedSubscribers, subscriberIndex)
@@ -93,7 +94,7 @@ func (s *Store) changeViews(subscriberIndexes []uint32, index partitionIndex, di
 	// A recursive call appends beyond crossed, and truncates again.
 	if crossed := s.crossedSubscribers[start:]; len(crossed) > 0 {
 		if difference < 0 {
-			s.links.DeleteZeroValues(&p.subscribers, crossed)
+			s.getViewArena(p).DeleteZeroValues(&p.views, crossed)
 		}
 		s.queuePartition(crossed, index, difference)
 		for _, child := range s.links.GetSlots(p.children) {

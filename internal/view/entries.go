@@ -24,7 +24,7 @@ func (s *Store) applyEntryChange(change *entryChange) {
 	if !effect.isChanged {
 		return
 	}
-	if s.encoder.GetSize() > maxCopiedSize && s.partitions.get(change.partition).subscribers.Len() > 0 {
+	if s.encoder.GetSize() > maxCopiedSize && s.partitions.get(change.partition).views.Len() > 0 {
 		s.chunks = s.encoder.Finish()
 	} else {
 		s.chunks = s.encoder.Flush(s.chunks[:0])
@@ -125,7 +125,7 @@ func (s *Store) publishEffect(index partitionIndex, effect *entryEffect) {
 	}
 	s.history.appendEntryChange(s.version, p, effect.previousDigest, effect.chunks)
 	isShared := entry.GetSize(effect.chunks) > maxCopiedSize
-	for _, slot := range s.links.GetSlots(p.subscribers) {
+	for _, slot := range s.getViewArena(p).GetSlots(p.views) {
 		if slot.Key != 0 {
 			s.subscribers.byIndex[slot.Key].queueChange(p, effect.chunks, isShared, effect.difference)
 		}

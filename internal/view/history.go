@@ -69,8 +69,6 @@ type history struct {
 	size          int
 	// horizon is the last version that the records do not cover.
 	horizon uint64
-	// patch is scratch space of encodePatch.
-	patch []entry.Chunk
 }
 
 // dropOldest drops the records beyond maxSize.
@@ -155,7 +153,7 @@ const (
 // ends at searchedVersion, up to which the caller has ruled the digest out.
 func (h *history) encodePatch(p *partition, digest, version, searchedVersion uint64, encoder *entry.Encoder) patchOutcome {
 	outcome := patchNotFound
-	remainingSize := p.getSize()
+	remainingSize, patch := p.getSize(), make([]entry.Chunk, 0, 16)
 	// isOverdue is set at a change that the agent has, before which the digest should have matched.
 	isOverdue := false
 	for sequence := p.lastRecord; sequence >= h.firstSequence && outcome != patchEncoded; {
@@ -170,7 +168,7 @@ func (h *history) encodePatch(p *partition, digest, version, searchedVersion uin
 			outcome = patchUnsuitable
 			break
 		}
-		h.patch = append(h.patch, h.getPayload(index))
+		patch = append(patch, h.getPayload(index))
 		sequence = change.previousChunk
 		switch {
 		case change.kind != recordFirstChunk:
@@ -185,11 +183,10 @@ func (h *history) encodePatch(p *partition, digest, version, searchedVersion uin
 	}
 	if outcome == patchEncoded {
 		encoder.Keep(p.getID())
-		for _, chunk := range slices.Backward(h.patch) {
+		for _, chunk := range slices.Backward(patch) {
 			encoder.CopyChunk(chunk)
 		}
 	}
-	h.patch = resetScratch(h.patch)
 	return outcome
 }
 

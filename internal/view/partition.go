@@ -10,12 +10,12 @@ type partitionIndex = uint32
 
 // partition is one cache line, and has no pointers. See journal/view-store.md.
 type partition struct {
-	// entries is in Store.entries, and the other tables are in Store.links.
+	// entries is in Store.entries, views is in Store.getViewArena, and the other tables are in Store.links.
 	entries arena.Table
 	// children maps a partitionIndex to the multiplicity of the Dependency. parents is its inverse, without values.
 	children, parents arena.Table
-	// subscribers maps a Subscriber.index to the number of the partition's parents in that view.
-	subscribers           arena.Table
+	// views maps a Subscriber.index to the number of the partition's parents in that view.
+	views                 arena.Table
 	digestHigh, digestLow uint64
 	// lastRecord is the history sequence number of the last change of entries.
 	lastRecord uint64

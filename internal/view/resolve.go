@@ -84,7 +84,7 @@ func (s *Store) resolveUpdate(update *Update) {
 	for _, change := range r.entryChanges {
 		p := s.partitions.get(change.partition)
 		s.entries.PrefetchAddress(p.entries)
-		s.links.PrefetchAddress(p.subscribers)
+		s.getViewArena(p).PrefetchAddress(p.views)
 	}
 	for _, edges := range [...][]edge{r.addedEdges, r.removedEdges} {
 		for _, e := range edges {
@@ -127,7 +127,7 @@ func (s *Store) resolveEdge(e *edge) { e.parent, e.child = s.resolveID(e.Parent)
 
 func (s *Store) prefetchEntryChange(change *entryChange) {
 	s.prefetchEntries(change)
-	s.links.PrefetchSlots(s.partitions.get(change.partition).subscribers)
+	s.prefetchViews(change.partition)
 }
 
 func (s *Store) prefetchEntries(change *entryChange) {

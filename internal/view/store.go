@@ -18,6 +18,7 @@ type Store struct {
 	partitions partitionSet
 	entries    *arena.Arena[uint64]
 	links      *arena.Arena[uint32]
+	viewArenas [shardCount]*arena.Arena[uint32]
 	// duplicates has the number of contributions to a partition's key beyond the first, unless that is 0.
 	// It is indexed by getShard.
 	duplicates [shardCount]hashtable.Table[[2]uint64, int]
@@ -42,7 +43,8 @@ type Store struct {
 	pending, crossed                      []partitionIndex
 	subscriberIndexes, crossedSubscribers []uint32
 	entryBuffers
-	chunks []entry.Chunk
+	chunks     []entry.Chunk
+	traversals [shardCount]traversal
 }
 
 // NewStore returns a store at version with the content of the updates in state, which may be nil.
@@ -61,6 +63,9 @@ func NewStore(seed entry.Seed, version uint64, state iter.Seq[*Update]) *Store {
 		history:     history{disabled: true},
 
 		minConcurrentSize: 4096,
+	}
+	for shard := range store.viewArenas {
+		store.viewArenas[shard] = arena.New[uint32]()
 	}
 	if state != nil {
 		for update := range state {

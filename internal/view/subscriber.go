@@ -23,7 +23,7 @@ type Subscriber struct {
 	summary entry.Summary
 	queue   entry.Encoder
 	notify  func()
-	// index identifies the subscriber in partition.subscribers.
+	// index identifies the subscriber in partition.views.
 	index uint32
 	// heldCount is the number of entries in the view at the last TakeChanges.
 	heldCount uint32
@@ -129,50 +129,6 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 		}
 	}
 	return inventory
-}
-
-// Subscribe queues a snapshot of hypervisor's view, and all later changes. The
-// snapshot accounts for every partition, in the shortest form that inventory
-// allows. With the changes behind it, it is a snapshot of their version, so the
-// first TakeChanges may come at any time. Apply calls notify after each
-// addition to the queue. A hypervisor may have several subscribers.
-func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) *Subscriber {
-	subscriber := &Subscriber{notify: notify}
-	s.subscribers.add(hypervisor, subscriber)
-
-	if !inventory.acceptsPatches {
-		subscriber.backlog = &backlog{declinesPatches: true}
-	}
-	snapshot := &subscriber.queue
-	entered := s.changeReferences(subscriber, s.roots[hypervisor], 1)
-	// For an agent that is older than the history, the search would read all changes of each busy partition without a match.
-	searchesHistory := inventory.acceptsPatches && (inventory.Version == 0 || inventory.Version >= s.history.horizon)
-	var hasKept, hasMissed bool
-	for _, index := range entered {
-		p := s.partitions.get(index)
-		subscriber.summary.Add(p.getSummary())
-		digest, known := inventory.digests.Get([1]uint64{uint64(p.getID())})
-		if known && digest == p.digestLow {
-			snapshot.Keep(p.getID())
-			hasKept = true
-			continue
-		}
-		outcome := patchUnsuitable
-		if known && searchesHistory {
-			outcome = s.history.encodePatch(p, digest, inventory.Version, 0, snapshot)
-		}
-		if outcome != patchEncoded {
-			deferred := subscriber.deferPartition(p, true)
-			if known && inventory.acceptsPatches {
-				deferred.digest, deferred.searchedVersion = digest, s.version
-				subscriber.backlog.lastKeys = inventory.lastKeys
-			}
-			hasMissed = hasMissed || outcome == patchNotFound
-		}
-	}
-	// An equal digest shows that the agent's content is from this cluster incarnation.
-	inventory.hasMissedPatch = hasMissed && hasKept && s.history.horizon < inventory.Version && inventory.Version <= s.version
-	return subscriber
 }
 
 // Unsubscribe removes subscriber. Call it once.
@@ -282,14 +238,14 @@ func (s *Store) changeReferences(subscriber *Subscriber, first partitionIndex, d
 	for position, prefetchedCount := 0, 1; position < len(pending); position++ {
 		for ; prefetchedCount < min(len(pending), position+lookahead); prefetchedCount++ {
 			p := s.partitions.get(pending[prefetchedCount])
-			s.links.PrefetchKey(p.subscribers, subscriber.index)
+			s.getViewArena(p).PrefetchKey(p.views, subscriber.index)
 			s.links.PrefetchSlots(p.children)
 		}
 		p := s.partitions.get(pending[position])
-		count, wasInView := s.links.Insert(&p.subscribers, subscriber.index)
+		count, wasInView := s.getViewArena(p).Insert(&p.views, subscriber.index)
 		*count += uint32(difference)
 		if *count == 0 {
-			s.links.Delete(&p.subscribers, subscriber.index)
+			s.getViewArena(p).Delete(&p.views, subscriber.index)
 		} else if wasInView {
 			continue
 		}

@@ -83,7 +83,23 @@ func (a *modelAgent) applyChanges(t *testing.T, changes view.Changes, previous m
 
 // subscribe replaces the agent's subscriber, so that its hypervisor briefly has two.
 func (a *modelAgent) subscribe(store *view.Store) {
-	added := store.Subscribe(a.hypervisor, newInventory(a.getRecords()), func() { a.isNotified = true })
+	a.replaceSubscriber(store, store.Subscribe(a.hypervisor, newInventory(a.getRecords()), func() { a.isNotified = true }))
+}
+
+// subscribeTogether is subscribe for all agents, in one concurrent call.
+func subscribeTogether(store *view.Store, agents []modelAgent) {
+	subscriptions := make([]view.Subscription, len(agents))
+	for index := range agents {
+		a := &agents[index]
+		subscriptions[index] = view.Subscription{Hypervisor: a.hypervisor, Inventory: newInventory(a.getRecords()), Notify: func() { a.isNotified = true }}
+	}
+	store.SubscribeAll(subscriptions)
+	for index, subscription := range subscriptions {
+		agents[index].replaceSubscriber(store, subscription.Subscriber)
+	}
+}
+
+func (a *modelAgent) replaceSubscriber(store *view.Store, added *view.Subscriber) {
 	if a.subscriber != nil {
 		store.Unsubscribe(a.subscriber)
 	}
@@ -125,7 +141,7 @@ func checkSubscribers(t *testing.T, seed uint64, hypervisors []string, requests 
 	}
 	store.SetMaxHistorySize(len(hypervisors) * len(requests) * 8) // Some agents outlast it.
 	var update view.Update
-	for _, request := range requests {
+	for requestIndex, request := range requests {
 		deriveUpdate(intenttest.Apply(state, request).Changes, &update)
 		store.Apply(state.GetVersion(), &update)
 		for index := range agents {
@@ -148,6 +164,9 @@ func checkSubscribers(t *testing.T, seed uint64, hypervisors []string, requests 
 			default:
 				agent.takeChanges(t, store)
 			}
+		}
+		if requestIndex == len(requests)*2/3 {
+			subscribeTogether(store, agents)
 		}
 	}
 	snapshot := state.Snapshot()

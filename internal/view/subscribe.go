@@ -1,0 +1,186 @@
+package view
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nalora-cloud/holdfast/internal/hashtable"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
+	"github.com/nalora-cloud/holdfast/internal/view/arena"
+)
+
+// A failover waits for hundreds of subscriptions, each of which visits a thousand cold partitions.
+// This file divides that work among goroutines. See journal/concurrent-subscriptions.md.
+
+// Subscription holds the arguments of Subscribe, and its result.
+type Subscription struct {
+	Hypervisor string
+	Inventory  *Inventory
+	Notify     func()
+	Subscriber *Subscriber
+}
+
+// reference is a future element of partition.views.
+type reference struct {
+	partition              partitionIndex
+	subscriberIndex, count uint32
+}
+
+// traversal is the scratch space of one goroutine of SubscribeAll.
+type traversal struct {
+	// visited has the partitions of one view, and positions the index in visited of each.
+	visited   []reference
+	positions hashtable.Table[[1]uint64, int]
+	// references collects those of all views, by the goroutine that inserts them.
+	references [shardCount][]reference
+}
+
+// Subscribe queues a snapshot of hypervisor's view, and all later changes. The
+// snapshot accounts for every partition, in the shortest form that inventory
+// allows. With the changes behind it, it is a snapshot of their version, so the
+// first TakeChanges may come at any time. Apply calls notify after each
+// addition to the queue. A hypervisor may have several subscribers.
+func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) *Subscriber {
+	subscriptions := []Subscription{{Hypervisor: hypervisor, Inventory: inventory, Notify: notify}}
+	s.SubscribeAll(subscriptions)
+	return subscriptions[0].Subscriber
+}
+
+// SubscribeAll is Subscribe for each of subscriptions, which must not share an Inventory. Several goroutines
+// first read the views, and then each adds the references to its own shard of the partitions.
+func (s *Store) SubscribeAll(subscriptions []Subscription) {
+	for index := range subscriptions {
+		subscription := &subscriptions[index]
+		subscription.Subscriber = &Subscriber{notify: subscription.Notify}
+		s.subscribers.add(subscription.Hypervisor, subscription.Subscriber)
+	}
+	traversals := s.traversals[:min(shardCount, runtime.GOMAXPROCS(0), (len(subscriptions)+1)/2)]
+	runTasks(len(traversals), len(subscriptions), func(worker, index int) {
+		s.traverseView(&traversals[worker], &subscriptions[index])
+		s.queueSnapshot(traversals[worker].visited, &subscriptions[index])
+	})
+	runTasks(len(traversals), shardCount, func(_, shard int) {
+		for worker := range traversals {
+			references := &traversals[worker].references[shard]
+			s.insertReferences(s.viewArenas[shard], *references)
+			*references = resetScratch(*references)
+		}
+	})
+}
+
+// insertReferences writes only views and the partitions of references, which must be of its shard.
+func (s *Store) insertReferences(views *arena.Arena[uint32], references []reference) {
+	for position, added := range references {
+		if position+2*lookahead < len(references) {
+			s.prefetchPartition(references[position+2*lookahead].partition)
+		}
+		if position+lookahead < len(references) {
+			next := references[position+lookahead]
+			views.PrefetchKey(s.partitions.get(next.partition).views, next.subscriberIndex)
+		}
+		count, _ := views.Insert(&s.partitions.get(added.partition).views, added.subscriberIndex)
+		*count = added.count
+	}
+}
+
+// getViewArena returns the arena of p.views. The shards would contend for the allocator of a single one.
+func (s *Store) getViewArena(p *partition) *arena.Arena[uint32] {
+	return s.viewArenas[getShard(p.getID())]
+}
+
+func (s *Store) prefetchViews(index partitionIndex) {
+	p := s.partitions.get(index)
+	s.getViewArena(p).PrefetchSlots(p.views)
+}
+
+// runTasks calls run for each index below taskCount, on workerCount goroutines including the caller's.
+// It does not wait for a goroutine that gets no core before the tasks have run out.
+func runTasks(workerCount, taskCount int, run func(worker, index int)) {
+	var startedCount atomic.Int64
+	var tasks sync.WaitGroup
+	tasks.Add(taskCount)
+	work := func(worker int) {
+		for index := int(startedCount.Add(1)) - 1; index < taskCount; index = int(startedCount.Add(1)) - 1 {
+			run(worker, index)
+			tasks.Done()
+		}
+	}
+	for worker := 1; worker < workerCount; worker++ {
+		go work(worker)
+	}
+	work(0)
+	tasks.Wait()
+}
+
+// traverseView fills t.visited and adds to t.references. It is breadth-first, so that it can prefetch, and does not write the store.
+func (s *Store) traverseView(t *traversal, subscription *Subscription) {
+	if t.visited = resetScratch(t.visited); t.visited == nil {
+		t.positions = hashtable.Table[[1]uint64, int]{}
+	}
+	t.positions.Clear()
+	visit := func(index partitionIndex) {
+		position, isVisited := t.positions.Insert([1]uint64{uint64(index)})
+		if !isVisited {
+			*position, t.visited = len(t.visited), append(t.visited, reference{partition: index, subscriberIndex: subscription.Subscriber.index})
+			prefetch.Lines(s.partitions.get(index), 1)
+		}
+		t.visited[*position].count++
+	}
+	if root := s.roots[subscription.Hypervisor]; root != 0 {
+		visit(root)
+	}
+	for position, prefetchedCount := 0, 1; position < len(t.visited); position++ {
+		for ; prefetchedCount < min(len(t.visited), position+lookahead); prefetchedCount++ {
+			s.links.PrefetchSlots(s.partitions.get(t.visited[prefetchedCount].partition).children)
+		}
+		for _, child := range s.links.GetSlots(s.partitions.get(t.visited[position].partition).children) {
+			if child.Key != 0 {
+				visit(child.Key)
+			}
+		}
+	}
+	for _, visited := range t.visited {
+		shard := getShard(s.partitions.get(visited.partition).getID())
+		t.references[shard] = append(t.references[shard], visited)
+	}
+}
+
+// queueSnapshot writes only the subscription's subscriber and inventory.
+func (s *Store) queueSnapshot(visited []reference, subscription *Subscription) {
+	subscriber, inventory := subscription.Subscriber, subscription.Inventory
+	if !inventory.acceptsPatches {
+		subscriber.backlog = &backlog{declinesPatches: true}
+	}
+	snapshot := &subscriber.queue
+	// For an agent that is older than the history, the search would read all changes of each busy partition without a match.
+	searchesHistory := inventory.acceptsPatches && (inventory.Version == 0 || inventory.Version >= s.history.horizon)
+	var hasKept, hasMissed bool
+	for _, next := range visited {
+		p := s.partitions.get(next.partition)
+		if p.entries.Len() == 0 {
+			continue
+		}
+		subscriber.summary.Add(p.getSummary())
+		digest, known := inventory.digests.Get([1]uint64{uint64(p.getID())})
+		if known && digest == p.digestLow {
+			snapshot.Keep(p.getID())
+			hasKept = true
+			continue
+		}
+		outcome := patchUnsuitable
+		if known && searchesHistory {
+			outcome = s.history.encodePatch(p, digest, inventory.Version, 0, snapshot)
+		}
+		if outcome != patchEncoded {
+			deferred := subscriber.deferPartition(p, true)
+			if known && inventory.acceptsPatches {
+				deferred.digest, deferred.searchedVersion = digest, s.version
+				subscriber.backlog.lastKeys = inventory.lastKeys
+			}
+			hasMissed = hasMissed || outcome == patchNotFound
+		}
+	}
+	// An equal digest shows that the agent's content is from this cluster incarnation.
+	inventory.hasMissedPatch = hasMissed && hasKept && s.history.horizon < inventory.Version && inventory.Version <= s.version
+}
