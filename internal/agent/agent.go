@@ -52,6 +52,9 @@ type Config struct {
 	Controllers []Controller
 	Credentials *pki.Credentials
 	Switch      vswitch.Switch
+	// WritesInline lets the goroutine that has received a small delta write it to Switch, which saves a wake-up. Set it
+	// only if a write never blocks, as in memory: the agent reads no heartbeat meanwhile. See journal/fleet-cost.md.
+	WritesInline bool
 	// RuntimeDirectory, unless empty, keeps the input across agent restarts.
 	RuntimeDirectory string
 	// StateDirectory, unless empty, keeps the learned controllers and the last receipt across restarts and reboots.
@@ -141,6 +144,7 @@ func New(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
+	table.writesInline = config.WritesInline
 	a := &Agent{
 		config: config, table: table, writeCounts: newWriteCountTracker(config),
 		queries:        newQueryRunner(table),
@@ -200,6 +204,7 @@ func (a *Agent) updateStatus(update func(*Status)) {
 // Run works until ctx ends, and leaves the table as it is. An agent runs once.
 func (a *Agent) Run(ctx context.Context) error {
 	defer a.table.retained.close()
+	defer a.writeCounts.close()
 	defer a.queries.background.Wait()
 	// The retained input is restored before any Hello can supersede its epoch.
 	a.table.repair()

@@ -48,6 +48,8 @@ type table struct {
 	lastAdoption adoption
 	// changeSignal wakes writeContinuously.
 	changeSignal chan struct{}
+	// writesInline is Config.WritesInline.
+	writesInline bool
 	logger       *slog.Logger
 
 	holdReason, switchError atomic.Pointer[string]
@@ -224,15 +226,27 @@ func (t *table) setRolledBack(rolledBack bool) {
 // receive processes one frame of a snapshot or a delta, and returns its number of entries.
 func (t *table) receive(frame protocol.Frame) (int, error) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if t.preview != nil {
+		defer t.mutex.Unlock()
 		return t.preview.Receive(frame, func(*reconcile.Change) {})
 	}
 	t.retained.addFrame(frame)
-	return t.input.Receive(frame, t.commit)
+	isInline := false
+	entryCount, err := t.input.Receive(frame, func(change *reconcile.Change) {
+		t.commit(change)
+		isInline = t.writesInline && len(change.Removed)+len(change.Added) <= maxInlineEntryCount && !t.needsSynchronize.Load()
+		if !isInline {
+			wait.Signal(t.changeSignal)
+		}
+	})
+	t.mutex.Unlock()
+	if isInline {
+		t.flushUnlessBusy()
+	}
+	return entryCount, err
 }
 
-// commit passes a verified change of the input to the writer.
+// commit adds a verified change of the input to the next write.
 func (t *table) commit(change *reconcile.Change) {
 	phasetrace.RecordSwitch(phasetrace.Received, t.input.GetFence().Hypervisor, t.input.GetFence().Version)
 	t.retained.save(t.input, change)
@@ -242,5 +256,4 @@ func (t *table) commit(change *reconcile.Change) {
 		next.affectsRequirements = next.affectsRequirements ||
 			slices.ContainsFunc(change.Removed, affectsRequirements) || slices.ContainsFunc(change.Added, affectsRequirements)
 	}
-	wait.Signal(t.changeSignal)
 }

@@ -47,3 +47,13 @@ func TestEachWriteIsAssignedOnceAcrossRestarts(t *testing.T) {
 	tracker.assignWrites("b", 2, 4)
 	require.EqualValues(t, 7, tracker.getReport("b", 2).WriteCount)
 }
+
+func TestSavedAssignmentsMayGrowAndShrink(t *testing.T) {
+	config := Config{Switch: &countedSwitch{}, RuntimeDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	tracker := newWriteCountTracker(config)
+	defer tracker.close()
+	for index, processID := range []uint64{1, 1, 1 << 60, 1 << 60, 2, 2} {
+		tracker.assignWrites("a", processID, uint64(index+1))
+		require.EqualValues(t, 1+index%2, newWriteCountTracker(config).getReport("a", processID).WriteCount, "save %d", index)
+	}
+}

@@ -19,6 +19,9 @@ import (
 // repairInterval is the time between two attempts to write to a failing switch.
 const repairInterval = 500 * time.Millisecond
 
+// maxInlineEntryCount is the largest change that the reader writes itself, with Config.WritesInline. It takes about 100 µs.
+const maxInlineEntryCount = 128
+
 // write is what the switch lacks of the input. An agent needs one for microseconds at a time, so they are pooled.
 type write struct {
 	backlog reconcile.Backlog
@@ -101,6 +104,21 @@ func (t *table) recordResult(err error) {
 // failed. It leaves a switch that had failed before alone, unless isRetry.
 func (t *table) flush(isRetry bool) (difference vswitch.Difference) {
 	t.writeLock <- struct{}{}
+	return t.flushAndUnlock(isRetry)
+}
+
+// flushUnlessBusy leaves the pending write to the writer if another is in progress.
+func (t *table) flushUnlessBusy() {
+	select {
+	case t.writeLock <- struct{}{}:
+		t.flushAndUnlock(false)
+	default:
+		wait.Signal(t.changeSignal)
+	}
+}
+
+// flushAndUnlock is flush for a caller that holds writeLock.
+func (t *table) flushAndUnlock(isRetry bool) (difference vswitch.Difference) {
 	defer func() { <-t.writeLock }()
 	if !isRetry && t.switchError.Load() != nil {
 		return difference

@@ -43,7 +43,7 @@ func newFleetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config := agent.Config{Hypervisor: hypervisor, Controllers: controllers, Credentials: credentials, Switch: memory.New(), Tuning: options.tuning, Logger: getLogger(command.Context())}
+			config := agent.Config{Hypervisor: hypervisor, Controllers: controllers, Credentials: credentials, Switch: memory.New(), WritesInline: true, Tuning: options.tuning, Logger: getLogger(command.Context())}
 			if *stateDirectory != "" {
 				config.StateDirectory = filepath.Join(*stateDirectory, hypervisor)
 			}

@@ -189,7 +189,7 @@ func (s *server) configureHost(h *host, hypervisor string, settings Settings, au
 	}
 	h.recorder = history.NewRecorder(hypervisor, memory.New())
 	h.config = agent.Config{
-		Hypervisor: hypervisor, Credentials: credentials, Switch: h.recorder,
+		Hypervisor: hypervisor, Credentials: credentials, Switch: h.recorder, WritesInline: true,
 		Dial: h.dialController, DialDatagram: h.dialDatagram, Tuning: settings.Tuning, RuntimeDirectory: filepath.Join(s.runtimeDirectory, hypervisor),
 	}
 	for _, controller := range s.topology.Controllers {
@@ -202,7 +202,7 @@ func (s *server) configureHost(h *host, hypervisor string, settings Settings, au
 	if err != nil {
 		return fmt.Errorf("start Open vSwitch for %s: %w", hypervisor, err)
 	}
-	h.config.Switch = mirrored
+	h.config.Switch, h.config.WritesInline = mirrored, false
 	s.cleanups.Go(func() { <-s.lifetime.Done(); stop() })
 	return nil
 }
