@@ -127,6 +127,7 @@ func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
 		total.WriteCount += part.WriteCount
 		total.CPUSeconds += part.CPUSeconds
 		total.MaxRSSBytes += part.MaxRSSBytes
+		total.Machines = append(total.Machines, append(part.Machines, nil)[0])
 		if part.Snapshots != nil {
 			snapshots.add(*part.Snapshots)
 			total.Snapshots = &snapshots

@@ -6,6 +6,8 @@ package benchfleet
 import (
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/bench/fault"
 	"github.com/nalora-cloud/holdfast/internal/bench/history"
@@ -53,6 +55,8 @@ type Progress struct {
 	MaxRSSBytes uint64
 	// Snapshots is nil if the fleet's release does not count discarded bytes.
 	Snapshots *SnapshotTotals
+	// Machines has the CPU time of each fleet's machine. An element is nil if the fleet's release does not report it.
+	Machines []*procfs.CPUStat
 }
 
 // SnapshotTotals counts the bytes of snapshots that agents received, and those of them that no sweep used.

@@ -235,7 +235,19 @@ func (s *server) getProgress(struct{}) (Progress, error) {
 	stat, statErr := self.Stat()
 	status, statusErr := self.NewStatus()
 	progress.CPUSeconds, progress.MaxRSSBytes = stat.CPUTime(), status.VmHWM
-	return progress, errors.Join(statErr, statusErr)
+	machine, machineErr := ReadMachineCPU()
+	progress.Machines = []*procfs.CPUStat{machine}
+	return progress, errors.Join(statErr, statusErr, machineErr)
+}
+
+// ReadMachineCPU returns the CPU time of all of this machine's cores since its boot.
+func ReadMachineCPU() (*procfs.CPUStat, error) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	stat, err := files.Stat()
+	return &stat.CPUTotal, err
 }
 
 // injectFault ignores the hypervisors of other fleets.

@@ -28,8 +28,11 @@ func (r *Report) WriteBrief(output io.Writer) error {
 			printLine("takeover p50/p90/max: %s", strings.Join(parts, " "))
 		}
 	}
-	printLine("%s %s: %.0f changes/s; cores %.2f per controller, %.1f fleets, %.2f driver; %dk packets/s",
-		r.Profile, r.Scenario, r.ChangesPerSecond, r.ControllerCPUCoresMean, r.FleetCPUCores, r.DriverCPUCores, r.PacketsPerSecond/1000)
+	printLine("%s %s: %.0f changes/s; cores %.2f per controller, %.1f fleets, %.2f driver, %.2f stolen; %dk packets/s",
+		r.Profile, r.Scenario, r.ChangesPerSecond, r.ControllerCPUCoresMean, r.FleetCPUCores, r.DriverCPUCores, r.getMaxStealCores(), r.PacketsPerSecond/1000)
+	if r.StallMs.Count > 0 {
+		printLine("stalls %d", r.StallMs.Count)
+	}
 	printLine("moved %d, false failovers %d, elections %d (%d false), last sweep %s; violations %d, redundant writes %d",
 		r.AgentsMoved, r.FalseFailovers, r.Elections, r.FalseElections, formatFigures(r.ResyncMsMax), r.CountViolations(), r.RedundantWrites)
 	var parts []string
@@ -44,10 +47,10 @@ func (r *Report) WriteBrief(output io.Writer) error {
 }
 
 func (r *Report) listBriefLatencies() []latencyRow {
-	return []latencyRow{
+	return append([]latencyRow{
 		{"steady", r.LatencyMs.Steady}, {"fault", r.LatencyMs.Fault}, {"recovery", r.LatencyMs.Recovery}, {"wide", r.WideLatencyMs.All},
 		{"ack", r.AcknowledgementMs}, {"bulk", r.BulkLatencyMs}, {"unreachable", r.UnreachableLatencyMs.All},
-	}
+	}, r.listBreakdown()...)
 }
 
 func (t *PhaseTable) writeBrief(printLine func(string, ...any), window string) {

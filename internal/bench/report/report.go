@@ -11,9 +11,13 @@ import (
 // Scripts depend on the JSON names. The long lists come first, so that the
 // end of the output holds the summary.
 type Report struct {
-	LatencySeries []SeriesPoint `json:"latency_series"`
-	Faults        []Fault       `json:"faults"`
-	Controllers   []Controller  `json:"controllers"`
+	LatencySeries     []SeriesPoint   `json:"latency_series"`
+	Faults            []Fault         `json:"faults"`
+	Controllers       []Controller    `json:"controllers"`
+	LatencyMsByFleet  []FleetLatency  `json:"latency_ms_by_fleet"`
+	LatencyMsByTenant TenantLatencies `json:"latency_ms_by_tenant"`
+	// FloorMs is nil if no probe arrived.
+	FloorMs *Floor `json:"floor_ms,omitempty"`
 	// PhasesMs is nil if the controllers and the fleets recorded no phases.
 	PhasesMs *Phases `json:"phases_ms,omitempty"`
 
@@ -79,7 +83,7 @@ type Report struct {
 	ConvergenceMs float64 `json:"convergence_ms"`
 	// LongestCommitGapMs is the longest time during the load in which no change was acknowledged.
 	LongestCommitGapMs float64 `json:"longest_commit_gap_ms"`
-	// StallMs describes the stalls that the soak scenario injected.
+	// StallMs describes the stalls that the scenario soak or stalls injected.
 	StallMs Distribution `json:"stall_ms,omitzero"`
 
 	// SendDelayMs runs from a change's scheduled time to its first attempt, and AcknowledgementMs to its acknowledgement.

@@ -31,6 +31,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	printLine("Setup\timport of %d operations %.2f s; cold start %.2f s", r.ImportOperations, r.ImportMs/1000, r.ColdStartMs/1000)
 	printLine("Controllers\t%.2f cores on average, %.2f at most; %d MiB at most", r.ControllerCPUCoresMean, r.ControllerCPUCoresMax, r.ControllerRSSBytesMax/mebibyte)
 	printLine("Fleet\t%.2f cores; %d MiB (%.0f B per flow)", r.FleetCPUCores, r.FleetRSSBytes/mebibyte, r.FleetBytesPerFlow)
+	printLine("Steal time\t%.2f cores, on the fleet machine that lost most", r.getMaxStealCores())
 	printLine("Failovers\t%d agents moved, %d falsely; %d elections, %d false", r.AgentsMoved, r.FalseFailovers, r.Elections, r.FalseElections)
 	printCounts := func(title string, counts map[string]int) {
 		var parts []string
@@ -79,7 +80,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	if r.LatencyMs.All.Count > 0 {
 		printLine("\nLatency to the last switch (ms)\tchanges\tp50\tp99\tmax")
 	}
-	for _, row := range []latencyRow{
+	for _, row := range append([]latencyRow{
 		{"steady", r.LatencyMs.Steady}, {"fault", r.LatencyMs.Fault}, {"recovery", r.LatencyMs.Recovery},
 		{"steady, fan-out > 1,000", r.WideLatencyMs.Steady}, {"fault, fan-out > 1,000", r.WideLatencyMs.Fault},
 		{"recovery, fan-out > 1,000", r.WideLatencyMs.Recovery}, {"bulk changes", r.BulkLatencyMs},
@@ -87,7 +88,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 		{"recovery, on Open vSwitch", r.OpenVSwitchLatencyMs.Recovery},
 		{"all, to switches that were unreachable", r.UnreachableLatencyMs.All},
 		{"all, to the acknowledgement only", r.AcknowledgementMs},
-	} {
+	}, r.listBreakdown()...) {
 		if row.Count > 0 {
 			printLine("  %s\t%d\t%.1f\t%.1f\t%.1f", row.name, row.Count, row.P50, row.P99, row.Max)
 		}

@@ -25,6 +25,8 @@ func (r *run) measureLatencies(deliveries []checker.Delivery) {
 	r.Logger.Info("latency in ms as p50/p99/max; the check continues",
 		"steady", format(result.LatencyMs.Steady), "fault", format(result.LatencyMs.Fault), "recovery", format(result.LatencyMs.Recovery),
 		"acknowledgement", format(result.AcknowledgementMs), "convergence", result.ConvergenceMs, "false_failovers", result.FalseFailovers)
+	r.measureFleets(timeline, deliveries)
+	r.measureTenants(timeline, deliveries)
 	r.measurePhases(timeline, deliveries)
 }
 

@@ -36,9 +36,10 @@ type Options struct {
 	Outage time.Duration
 	// FaultCount is the number of repetitions of the scenario's fault. Default: 1.
 	FaultCount int
-	// Fairness and BulkLoad are those of workload.Options.
-	Fairness bool
-	BulkLoad workload.BulkLoad
+	// These four are those of workload.Options. A BulkLoad implies Fairness.
+	Fairness                bool
+	BulkLoad                workload.BulkLoad
+	BulkPortCount, BulkRate int
 	// AgentFraction is the share of the hypervisors that get an agent. Default: 1.
 	AgentFraction float64
 	// OpenVSwitchCount is the number of agents that write to a real Open vSwitch.
@@ -97,6 +98,7 @@ func (o *Options) applyDefaults() error {
 	setDefault(&o.AgentFraction, 1)
 	setDefault(&o.Local.VoterCount, 5)
 	setDefault(&o.Logger, slog.New(slog.DiscardHandler))
+	o.Fairness = o.Fairness || o.BulkLoad != ""
 	if o.Outage != 0 {
 		if o.Outage < 0 || o.Scenario.Outage == 0 {
 			return fmt.Errorf("an outage (%v) must be positive, and needs scenario agent-partition, site-loss or site-partition, not %s", o.Outage, o.Scenario.Name)
@@ -111,10 +113,14 @@ func (o *Options) applyDefaults() error {
 		voterCount = o.Topology.GetVoterCount()
 	}
 	switch {
-	case min(o.Rate, o.ClientCount, o.WatcherCount, o.OpenVSwitchCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip, o.Local.SyncDelay) < 0:
+	case min(o.Rate, o.BulkPortCount, o.BulkRate, o.ClientCount, o.WatcherCount, o.OpenVSwitchCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip, o.Local.SyncDelay) < 0:
 		return errors.New("the rate, the counts and the durations must not be negative")
-	case o.BulkLoad != "" && (!o.Fairness || !slices.Contains(workload.BulkLoads, o.BulkLoad)):
-		return fmt.Errorf("bulk load %q needs fairness, and must be one of %q", o.BulkLoad, workload.BulkLoads)
+	case o.BulkLoad != "" && !slices.Contains(workload.BulkLoads, o.BulkLoad):
+		return fmt.Errorf("bulk load %q must be one of %q", o.BulkLoad, workload.BulkLoads)
+	case o.BulkPortCount+o.BulkRate > 0 && !o.BulkLoad.IsSizable():
+		return fmt.Errorf("a bulk port count (%d) or rate (%d) needs bulk load churn or launch, not %q", o.BulkPortCount, o.BulkRate, o.BulkLoad)
+	case o.BulkPortCount > workload.MaxBulkPortCount:
+		return fmt.Errorf("the bulk port count must be at most %d, not %d", workload.MaxBulkPortCount, o.BulkPortCount)
 	case !(o.AgentFraction > 0 && o.AgentFraction <= 1):
 		return fmt.Errorf("the agent fraction must be above 0 and at most 1, not %v", o.AgentFraction)
 	case voterCount < o.Scenario.MinVoterCount:

@@ -104,7 +104,10 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 
 func (r *run) generateWorkload(hasServices bool) {
 	r.Logger.Info("generating the workload", "profile", r.Profile.Name, "scenario", r.Scenario.Name, "seed", r.Seed)
-	options := workload.Options{Profile: r.Profile, Seed: r.Seed, Rate: r.Rate, Fairness: r.Fairness, BulkLoad: r.BulkLoad, Services: hasServices}
+	options := workload.Options{
+		Profile: r.Profile, Seed: r.Seed, Rate: r.Rate, Services: hasServices,
+		Fairness: r.Fairness, BulkLoad: r.BulkLoad, BulkPortCount: r.BulkPortCount, BulkRate: r.BulkRate,
+	}
 	if !r.Scenario.Idle {
 		options.Duration = r.Scenario.EstimateMaxDuration(r.Duration, r.FaultCount)
 	}

@@ -118,7 +118,7 @@ func TestScenarios(t *testing.T) {
 				if result.BytesPerSecondByCause["delta"] == 0 {
 					t.Errorf("the bytes per second by cause are %v, expected some deltas", result.BytesPerSecondByCause)
 				}
-			case "soak":
+			case "soak", "stalls":
 				if result.StallMs.Count == 0 {
 					t.Error("no process was stalled")
 				}

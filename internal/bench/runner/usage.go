@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -49,6 +50,12 @@ func (r *run) measureUsage(ctx context.Context) (usage, error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	measured.fleets, err = r.fleets.GetProgress(ctx)
+	if err != nil || r.cluster == nil {
+		return measured, err
+	}
+	// The fleets of another build may not report it.
+	machine, err := benchfleet.ReadMachineCPU()
+	measured.fleets.Machines = slices.Repeat([]*procfs.CPUStat{machine}, len(r.topology.Fleets))
 	return measured, err
 }
 
@@ -90,6 +97,10 @@ func (r *run) recordUsage(before, after usage) {
 	result.FleetRSSBytes = after.fleets.MaxRSSBytes
 	result.FleetBytesPerFlow = roundToHundredths(float64(after.fleets.MaxRSSBytes) / float64(max(1, after.fleets.FlowCount)))
 	result.SwitchWrites = after.fleets.WriteCount - before.fleets.WriteCount
+	for index, fleet := range r.topology.Fleets {
+		cores := report.NewMachineCores(before.fleets.Machines[index], after.fleets.Machines[index], seconds)
+		result.LatencyMsByFleet = append(result.LatencyMsByFleet, report.FleetLatency{Name: fleet.Name, MachineCores: cores})
+	}
 	r.recordTraffic(before, after)
 	r.recordSnapshotBytes(before, after)
 }

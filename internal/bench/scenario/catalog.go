@@ -16,7 +16,6 @@ const (
 	// crashDuration puts the restart after the fault window.
 	crashDuration   = 6 * time.Second
 	silenceDuration = 10 * time.Second
-	stallDuration   = 150 * time.Millisecond
 )
 
 // All lists the scenarios.
@@ -75,6 +74,7 @@ var All = []Scenario{
 		SelectLate: selectChaosHypervisors, lateStart: leadIn + 3*time.Second, runFault: runChaos, faultDuration: 90 * time.Second,
 	},
 	{Name: "soak", Description: "SIGSTOP a random controller or fleet for 150 ms about once a second.", DefaultDuration: time.Minute, runScript: runSoak},
+	{Name: "stalls", Description: "SIGSTOP each controller for 20 to 100 ms, at random, every 2 s on average.", DefaultDuration: 30 * time.Second, runScript: runStalls},
 	{
 		Name: "power-loss", Description: "Cut the power of all controllers at once, which drops unsynced writes; they return after 3 s.",
 		LosesUnsyncedWrites: true, runFault: runPowerLoss, faultDuration: 10 * time.Second,
@@ -316,36 +316,4 @@ func runRollingRestart(ctx context.Context, e *Environment) error {
 		}
 	}
 	return nil
-}
-
-func runSoak(ctx context.Context, e *Environment) error {
-	var processes []interface {
-		Pause()
-		Resume()
-	}
-	for _, controller := range e.Cluster.Controllers {
-		processes = append(processes, controller)
-	}
-	for _, fleet := range e.Fleets {
-		processes = append(processes, fleet)
-	}
-	for {
-		gap := drawDuration(e.Random, 500*time.Millisecond, 1500*time.Millisecond)
-		if time.Since(e.Start)+gap+stallDuration > e.Duration {
-			return nil
-		}
-		if err := wait.Sleep(ctx, gap); err != nil {
-			return err
-		}
-		index := e.Random.IntN(len(processes))
-		stall := fault.Event{Action: fault.Pause, Start: time.Now()}
-		if index < len(e.Cluster.Controllers) {
-			stall.Controller, stall.WasLeader = e.Cluster.Controllers[index].Name, e.Injector.IsLeader(e.Cluster.Controllers[index])
-		}
-		processes[index].Pause()
-		time.Sleep(stallDuration)
-		processes[index].Resume()
-		stall.End = time.Now()
-		e.Stalls = append(e.Stalls, stall)
-	}
 }

@@ -98,7 +98,7 @@ type Environment struct {
 	// Outage is that of the Scenario.
 	Outage time.Duration
 
-	// Stalls receives each stall of the soak scenario. That of a fleet has no Controller.
+	// Stalls receives each stall of the scenarios soak and stalls. That of a fleet has no Controller.
 	Stalls []fault.Event
 	// BeforeFault, if set, delays each replayed fault of a controller until it returns.
 	BeforeFault func(context.Context, *cluster.Controller)

@@ -27,13 +27,20 @@ const (
 	BulkFlood BulkLoad = "flood"
 	// BulkLargeFlood migrates 5,000 of one tenant's ports per transaction, from 16 callers that never pause.
 	BulkLargeFlood BulkLoad = "large-flood"
+	// BulkChurn deletes and creates single ports of one tenant, at Options.BulkRate.
+	BulkChurn BulkLoad = "churn"
+	// BulkLaunch creates the ports of one tenant singly, at Options.BulkRate. The tenant has none before.
+	BulkLaunch BulkLoad = "launch"
 	// BulkList and BulkBackup change nothing. The runner lists all resources, or takes backups, without a pause.
 	BulkList   BulkLoad = "list"
 	BulkBackup BulkLoad = "backup"
 )
 
 // BulkLoads lists the valid values.
-var BulkLoads = []BulkLoad{BulkBoth, BulkTenant, BulkTransaction, BulkFlood, BulkLargeFlood, BulkList, BulkBackup}
+var BulkLoads = []BulkLoad{BulkBoth, BulkTenant, BulkTransaction, BulkFlood, BulkLargeFlood, BulkChurn, BulkLaunch, BulkList, BulkBackup}
+
+// IsSizable reports whether Options.BulkPortCount and Options.BulkRate apply to l.
+func (l BulkLoad) IsSizable() bool { return l == BulkChurn || l == BulkLaunch }
 
 // Flood is a closed loop, so its transactions are generated during the run. They commute with all Changes.
 type Flood struct {

@@ -22,6 +22,8 @@ type Options struct {
 	// Fairness adds 10,000 ports to the profile, and the Bulk changes of BulkLoad.
 	Fairness bool
 	BulkLoad BulkLoad
+	// BulkPortCount defaults to 10,000 for BulkChurn and to 20,000 for BulkLaunch, and BulkRate to 1,000 changes per second.
+	BulkPortCount, BulkRate int
 	// Services gives some tenants the fields of feature version 3. It changes no draw.
 	Services bool
 }
@@ -84,7 +86,9 @@ func Generate(options Options) *Workload {
 			OrderingKey: orderingKey,
 		})
 	}
-	if options.Fairness {
+	if options.Fairness && options.BulkLoad.IsSizable() {
+		g.addLargeTenant(result, options)
+	} else if options.Fairness {
 		g.addBulkLoad(result, options, rate)
 	}
 	return result
