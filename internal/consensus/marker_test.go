@@ -28,7 +28,22 @@ func (m *testMember) getWALPattern() string {
 	return filepath.Join(m.config.DataDirectory, logDirectoryName, "*.log")
 }
 
-func TestDamagedLogTailIsDetected(t *testing.T) {
+// isLogFile reports whether path is a file in which a write of the log becomes durable.
+func isLogFile(path string) bool {
+	return filepath.Ext(path) == ".log" || filepath.Base(path) == logstore.MarkerFileName
+}
+
+func useFeatureVersion4(config *Config) { config.IsFeatureVersion5 = func() bool { return false } }
+
+// damageLog flips a bit of text in each copy that the stopped member has: the WAL's, and from feature version 5 the ring's.
+func (m *testMember) damageLog(text string) {
+	flipBit(m.t, m.getWALPattern(), text)
+	if m.config.IsFeatureVersion5 == nil {
+		flipBit(m.t, filepath.Join(m.config.DataDirectory, logDirectoryName, logstore.MarkerFileName), text)
+	}
+}
+
+func TestDamagedLogTailIsRepairedFromTheRing(t *testing.T) {
 	if virtualtime.Delegate(t) {
 		return
 	}
@@ -38,6 +53,25 @@ func TestDamagedLogTailIsDetected(t *testing.T) {
 	member.stop()
 	member.removeRuntimeDirectory()
 	flipBit(t, member.getWALPattern(), "command-19-")
+	member.start()
+	c.checkConvergence()
+}
+
+func TestDamagedLogTailIsDetected(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	t.Run("feature_version_4", func(t *testing.T) { checkDamagedLogTail(t, useFeatureVersion4) })
+	t.Run("feature_version_5", func(t *testing.T) { checkDamagedLogTail(t, nil) })
+}
+
+func checkDamagedLogTail(t *testing.T, configure func(*Config)) {
+	c := startTestCluster(t, 1, configure)
+	member := c.members[0]
+	c.propose(member, 20)
+	member.stop()
+	member.removeRuntimeDirectory()
+	member.damageLog("command-19-")
 	member.start()
 	member.waitForDetail("the end of its log is damaged")
 	member.waitForDetail("force-quorum")
@@ -98,7 +132,7 @@ func TestDamagedMarkerDoesNotHideADamagedLogTail(t *testing.T) {
 
 func TestLossOfBothMarkerFilesDoesNotHideADamagedLogTail(t *testing.T) {
 	knownbug.ExpectFailure(t, "it has resumed without its last write", func(t *testing.T) {
-		c := startTestCluster(t, 1, nil)
+		c := startTestCluster(t, 1, useFeatureVersion4)
 		member := c.members[0]
 		c.propose(member, 20)
 		member.stop()
@@ -126,7 +160,7 @@ func TestDamagedLogTailDoesNotCountForResume(t *testing.T) {
 	c.propose(damaged, 20)
 	stopMembers(damaged, holder)
 	damaged.removeRuntimeDirectory()
-	flipBit(t, damaged.getWALPattern(), "command-19-")
+	damaged.damageLog("command-19-")
 	startMembers(damaged, lagging)
 	damaged.waitForDetail("1 answered; missing: controller-0, controller-1")
 	holder.start()

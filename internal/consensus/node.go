@@ -44,6 +44,7 @@ type Node struct {
 	inputs     chan func()
 	directory  *dataDirectory
 	recordFile *logstore.RecordFile
+	writer     *logstore.Writer
 	transport  *transport.Transport
 	writes     *queue[*replica.Write]
 	loads      *queue[*replica.Load]
@@ -123,7 +124,7 @@ func Start(config Config) (*Node, error) {
 
 	n.transport.Serve()
 	n.startWorker(n.runLoop)
-	n.startWorker(n.runWriter)
+	n.workers.Go(func() { n.writer.Run(n.ctx) })
 	n.startWorker(n.runLoader)
 	n.applier = &applier{Node: n}
 	n.startWorker(n.applier.run)
@@ -142,6 +143,12 @@ func (n *Node) openStorage() (*replica.Record, error) {
 	}
 	if owner := directory.disk.State.Name; owner != "" && owner != n.config.Name {
 		return nil, errors.Join(fmt.Errorf("data directory %s belongs to member %q, not %q", directory.path, owner, n.config.Name), directory.close())
+	}
+	n.writer, err = directory.log.NewWriter(logstore.WriterConfig{
+		TakeWrites: n.takeWrites, CompleteWrites: n.completeWrites, IsRingAllowed: n.config.IsFeatureVersion5,
+	})
+	if err != nil {
+		return nil, errors.Join(err, directory.close())
 	}
 	recordFile, record, err := n.openRecord(directory)
 	if err != nil {
@@ -243,27 +250,26 @@ func query[T any](n *Node, read func() T) (result T, ok bool) {
 	}
 }
 
-// runWriter syncs all the writes that were issued during the previous sync together.
-func (n *Node) runWriter() (err error) {
-	defer convertPanic(&err)
-	for writes := n.writes.takeAll(n.ctx); writes != nil; writes = n.writes.takeAll(n.ctx) {
+func (n *Node) takeWrites(ctx context.Context) []*replica.Write {
+	writes := n.writes.takeAll(ctx)
+	if writes != nil {
 		phasetrace.RecordLog(phasetrace.WriteStarted, writes[len(writes)-1].State.LastIndex)
-		startedAt := time.Now()
-		if err := n.directory.log.Write(writes...); err != nil {
-			return fmt.Errorf("write the log: %w", err)
-		}
-		phasetrace.RecordLog(phasetrace.WriteSynced, writes[len(writes)-1].State.LastIndex)
-		n.config.ObserveSync(time.Since(startedAt))
-		if err := n.recordFile.Update(writes[len(writes)-1].State); err != nil {
-			return fmt.Errorf("write the runtime record: %w", err)
-		}
-		writeCount := len(writes)
-		n.submit(func() {
-			for range writeCount {
-				n.replica.CompleteWrite()
-			}
-		})
 	}
+	return writes
+}
+
+func (n *Node) completeWrites(writes []*replica.Write, duration time.Duration) error {
+	state, writeCount := writes[len(writes)-1].State, len(writes)
+	phasetrace.RecordLog(phasetrace.WriteSynced, state.LastIndex)
+	if err := n.recordFile.Update(state); err != nil {
+		return fmt.Errorf("update the runtime record: %w", err)
+	}
+	n.submit(func() {
+		for range writeCount {
+			n.replica.CompleteWrite()
+		}
+	})
+	n.config.ObserveSync(duration)
 	return nil
 }
 

@@ -48,7 +48,7 @@ func TestMemberRejoinsUnderANewID(t *testing.T) {
 			m.removeRuntimeDirectory()
 		},
 		"corrupt_log": func(m *testMember, _ func()) {
-			flipBit(m.t, filepath.Join(m.config.DataDirectory, logDirectoryName, "*.log"), "command-20-")
+			m.damageLog("command-20-")
 		},
 		"corrupt_checkpoint": func(m *testMember, _ func()) {
 			flipBit(m.t, filepath.Join(m.config.DataDirectory, checkpointDirectoryName, "*"), "holdfast")
@@ -241,7 +241,7 @@ func startClusterWithFaultyDisks(t *testing.T, onSync func() error) (c *testClus
 	c = startTestCluster(t, 3, func(config *Config) {
 		name := config.Name
 		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if faultyName.Load() == name && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasSuffix(operation.Path, ".log") {
+			if faultyName.Load() == name && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && isLogFile(operation.Path) {
 				return onSync()
 			}
 			return nil

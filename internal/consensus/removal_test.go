@@ -22,7 +22,7 @@ func delaySyncs(delay time.Duration, isFast func(name string) bool) func(*Config
 	return func(config *Config) {
 		name := config.Name
 		config.FileSystem = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileSyncData && strings.HasSuffix(operation.Path, ".log") && !isFast(name) {
+			if operation.Kind == errorfs.OpFileSyncData && isLogFile(operation.Path) && !isFast(name) {
 				time.Sleep(delay)
 			}
 			return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
 	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/controller/statemachine"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/session"
 	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
@@ -91,6 +92,7 @@ func runOnce(ctx context.Context, config Config) error {
 		StateMachine: c.machine, Logger: config.Logger, DialerAdapter: network.AdaptDialer,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown, ResumeOnReceipts: config.ResumeOnReceipts,
+		IsFeatureVersion5: func() bool { return c.machine.GetSettings().GetFeatureVersion() >= intent.FeatureVersion5 },
 		CheckPromotion: func(ctx context.Context, member consensus.Member) error {
 			select {
 			case <-isAssembled:

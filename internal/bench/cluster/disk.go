@@ -1,14 +1,19 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/bench/process"
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
@@ -24,7 +29,7 @@ type DiskOptions struct {
 }
 
 // simulatedDisk models the content of files that are written sequentially, as all of a controller's
-// are except the sync marker, which is rewritten in place. Changes to directories count as durable at once.
+// are except the file of the sync marker and the ring, which is rewritten in place. Changes to directories count as durable at once.
 type simulatedDisk struct {
 	DiskOptions
 	mutex sync.Mutex
@@ -32,6 +37,7 @@ type simulatedDisk struct {
 	durableLengths map[uint64]int64
 	// durableMarkers has the content of each sync marker, by inode.
 	durableMarkers map[uint64][]byte
+	spareBuffer    []byte
 }
 
 // isSyncMarker also holds for a marker under its temporary name.
@@ -85,9 +91,35 @@ func (d *simulatedDisk) observeSync(call process.SyncCall) {
 	defer d.mutex.Unlock()
 	if !isSyncMarker(path) {
 		d.durableLengths[getInode(info)] = offset
-	} else if content, err := os.ReadFile(link); err == nil {
-		d.durableMarkers[getInode(info)] = content
+	} else if content, err := d.readMarker(link, d.durableMarkers[getInode(info)]); err == nil {
+		d.durableMarkers[getInode(info)], d.spareBuffer = content, d.durableMarkers[getInode(info)]
 	}
+}
+
+// readMarker returns the content of the file at path in spareBuffer. Other threads may be writing to the file, and a
+// disk never stores half of a sector, so each block that differs from previous is read until it is stable.
+func (d *simulatedDisk) readMarker(path string, previous []byte) ([]byte, error) {
+	const blockSize = 4096
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	content, repeated := slices.Grow(d.spareBuffer[:0], int(size))[:size], make([]byte, blockSize)
+	if err == nil {
+		_, err = file.ReadAt(content, 0)
+	}
+	for offset := 0; offset < len(content) && err == nil; offset += blockSize {
+		block := content[offset:min(offset+blockSize, len(content))]
+		for isStable := bytes.HasPrefix(previous[min(offset, len(previous)):], block); !isStable && err == nil; {
+			_, _ = file.Seek(0, unix.SEEK_DATA) // Unlike a read, it waits for a write in progress.
+			_, err = file.ReadAt(repeated[:len(block)], int64(offset))
+			isStable = bytes.Equal(block, repeated[:len(block)])
+			copy(block, repeated)
+		}
+	}
+	return content, err
 }
 
 // dropUnsyncedWrites needs the process to have exited.

@@ -50,7 +50,7 @@ var delaySignals = [signalCount]delaySignal{
 	{CauseSlowLink, float64(20 * time.Millisecond), 60 * time.Millisecond, func(m *member) float64 { return float64(m.report.GetLinkDelay()) }, isTransferring},
 	{CauseSlowApply, float64(100 * time.Millisecond), 100 * time.Millisecond, func(m *member) float64 { return float64(m.report.GetReplicationDelay()) }, isTransferring},
 	// A member applies what a majority has synced, without waiting for its own disk.
-	// A write has two syncs, of the log and of its marker.
+	// A write has two syncs before feature version 5, and one from then on.
 	{CauseSlowDisk, float64(2 * 20 * time.Millisecond), time.Second, func(m *member) float64 { return float64(m.report.GetSyncDelay()) }, nil},
 	{CauseSlowApply, float64(50 * time.Millisecond), 250 * time.Millisecond, func(m *member) float64 { return float64(m.report.GetApplyDelay()) }, isExecuting},
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// MarkerFileName is the name of the sync marker in the directory of the log. It sorts before Pebble's
+	// MarkerFileName names the file with the sync marker and the ring, in the directory of the log. It sorts before Pebble's
 	// files, so that in a copy of a running store that was made in order, the log is the newer part.
 	MarkerFileName = "00-sync-marker"
 	// MarkerFlagFileName is the name of an empty file that is created after the marker.
@@ -37,10 +37,11 @@ type markerContent struct {
 
 var damagedMarker = markerContent{sequence: replica.UnknownSequence, isCopy: true}
 
-// syncMarker records how far the log has been synced. Pebble cannot tell damage in the last
+// syncMarker records how far Pebble has been synced. Pebble cannot tell damage in the last
 // block of its WAL from a write that a power cut has torn, and drops the rest of the block.
 type syncMarker struct {
 	markerContent
+	path         string
 	file         vfs.File
 	fileIdentity uint64
 }
@@ -119,7 +120,7 @@ func openMarker(directory string, options Options, content markerContent) (*sync
 	if err != nil {
 		return nil, err
 	}
-	m := &syncMarker{markerContent: content, file: file}
+	m := &syncMarker{markerContent: content, path: path, file: file}
 	m.fileIdentity, err = readFileIdentity(options.FileSystem, openedPath)
 	if err == nil && (openedPath != path || content.sequence == 0) {
 		err = errors.Join(m.write(), file.Sync())
@@ -169,10 +170,22 @@ func (m *syncMarker) write() error {
 	return err
 }
 
-// update records that state has been synced. It syncs too, because every acknowledged write must be covered.
+// isEndOfCopy reports whether state proves a disk that was a copy.
+func (m *syncMarker) isEndOfCopy(state *schema.DiskState) bool {
+	return m.isCopy && state.Condition == schema.Condition_CONDITION_PROVEN && len(state.PreviousIds) == 0
+}
+
+// update records that Pebble has synced state.
 func (m *syncMarker) update(state *schema.DiskState) error {
-	m.sequence = state.Sequence
-	m.isCopy = m.isCopy && (state.Condition != schema.Condition_CONDITION_PROVEN || len(state.PreviousIds) > 0)
+	if m.isEndOfCopy(state) {
+		m.isCopy = false
+	}
+	return m.store(state.Sequence)
+}
+
+// store writes and syncs the marker with sequence.
+func (m *syncMarker) store(sequence uint64) error {
+	m.sequence = sequence
 	if err := m.write(); err != nil {
 		return err
 	}

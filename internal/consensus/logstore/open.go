@@ -45,6 +45,9 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 	if err := checkPebbleFormat(options.FileSystem, directory); err != nil {
 		return nil, replica.Disk{}, err
 	}
+	if err := finishRebuild(options.FileSystem, directory); err != nil {
+		return nil, replica.Disk{}, err
+	}
 	marker, err := readMarker(options.FileSystem, directory)
 	if err != nil {
 		return nil, replica.Disk{}, err
@@ -63,10 +66,12 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 			return nil, replica.Disk{}, err
 		}
 	}
-	disk, err := inspect(directory, options)
+	content, err := inspect(directory, options)
 	if err != nil {
 		return nil, replica.Disk{}, err
 	}
+	disk := content.disk
+	marker.sequence = content.tail.getSyncedSequence(marker.sequence)
 	marker.isCopy = marker.isCopy || times.isCopy(disk.LastCommandAt)
 	// The verdict is stored first, because the next WAL changes what the file times show.
 	openedMarker, err := openMarker(directory, options, marker)
@@ -77,8 +82,17 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 	if err != nil {
 		return nil, replica.Disk{}, errors.Join(err, openedMarker.file.Close())
 	}
+	if content.tail != nil {
+		disk, err = store.recoverTail(content.tail, openedMarker)
+	}
+	if err == nil && marker.sequence != 0 && marker.sequence < disk.State.Sequence {
+		err = openedMarker.store(disk.State.Sequence) // Pebble has synced all of disk by now.
+	}
+	if err != nil {
+		return nil, replica.Disk{}, errors.Join(fmt.Errorf("%w: %w", ErrOpenAbandoned, err), store.Close(), openedMarker.file.Close())
+	}
 	store.marker = openedMarker
-	disk.SyncedSequence, disk.IsCopy = marker.sequence, marker.isCopy
+	disk.SyncedSequence, disk.IsCopy = openedMarker.sequence, marker.isCopy
 	store.compactedIndex, store.lastIndex = disk.State.CompactedIndex, disk.State.LastIndex
 	store.setMembership(disk.Membership)
 	return store, disk, nil
@@ -104,26 +118,29 @@ func checkUnlocked(fileSystem vfs.FS, directory string) error {
 	return lock.Close()
 }
 
+// storeContent is what Pebble holds, and what the ring adds to that. tail is nil if the ring was not in use.
+type storeContent struct {
+	disk replica.Disk
+	tail *ringTail
+}
+
 // inspect loads the store in read-only mode, in which no flush or compaction
 // runs. It also reads the deleted entries: a compaction would fail on their damage at every start.
-func inspect(directory string, options Options) (replica.Disk, error) {
-	if err := finishRebuild(options.FileSystem, directory); err != nil {
-		return replica.Disk{}, err
-	}
+func inspect(directory string, options Options) (storeContent, error) {
 	if err := durable.CreateDirectory(options.FileSystem, directory); err != nil {
-		return replica.Disk{}, err
+		return storeContent{}, err
 	}
 	if err := checkUnlocked(options.FileSystem, directory); err != nil {
-		return replica.Disk{}, err
+		return storeContent{}, err
 	}
 	readOnly := options
 	readOnly.OnFailure = func(error) {} // The read that meets the failure returns it.
 	store, err := openPebble(directory, readOnly, true)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) {
 		// Pebble says so whenever the marker is absent. It creates the marker before any WAL or table.
-		return replica.NewEmptyDisk(), CheckAbsence(options.FileSystem, directory, "Pebble's empty file marker.manifest.*", ".log", ".sst")
+		return storeContent{disk: replica.NewEmptyDisk()}, CheckAbsence(options.FileSystem, directory, "Pebble's empty file marker.manifest.*", ".log", ".sst")
 	} else if err != nil {
-		return replica.Disk{}, classifyError(err)
+		return storeContent{}, classifyError(err)
 	}
 	// Each of the two passes reads the whole log.
 	checked := make(chan error, 1)
@@ -143,17 +160,21 @@ func inspect(directory string, options Options) (replica.Disk, error) {
 	if err == nil && disk.State.Sequence == 0 {
 		err = CheckAbsence(options.FileSystem, directory, "the member's state", ".sst")
 	}
+	content := storeContent{disk: disk}
+	if err == nil && store.cursor != nil {
+		content.tail, err = readRingTail(options.FileSystem, directory, disk.State, *store.cursor)
+	}
 	if err != nil {
-		return disk, errors.Join(err, store.Close())
+		return content, errors.Join(err, store.Close())
 	}
 	if damage == nil {
-		return disk, store.Close()
+		return content, store.Close()
 	}
 	damage = classifyError(damage)
 	if !errors.Is(damage, schema.ErrCorrupt) {
-		return disk, errors.Join(damage, store.Close())
+		return content, errors.Join(damage, store.Close())
 	}
-	return disk, rebuild(store, disk, directory, options, damage)
+	return content, rebuild(store, content, directory, options, damage)
 }
 
 // catchCorruption takes a panic in read for damage. A table's footer has no checksum, and Pebble trusts the format that it names.
@@ -210,7 +231,7 @@ func openPebble(directory string, options Options, isReadOnly bool) (*Store, err
 		pebbleOptions.FS = observedFS{pebbleOptions.FS, events.observeError, events.reportFatalError, events.observeWALError}
 	}
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	store, opened := &Store{fatalErrors: events.fatalErrors, applyMutex: &events.applyMutex}, make(chan error, 1)
+	store, opened := &Store{options: options, failure: &events.failure, fatalErrors: events.fatalErrors, applyMutex: &events.applyMutex}, make(chan error, 1)
 	go func() {
 		var err error
 		store.db, err = pebble.Open(directory, pebbleOptions)
@@ -250,6 +271,7 @@ type pebbleEvents struct {
 	Options
 	// Each channel keeps its first error. failures also receives the fatal ones.
 	failures, fatalErrors chan error
+	failure               atomic.Pointer[error]
 	isOpen                atomic.Bool
 	// applyMutex is held while Pebble applies a batch, which may rotate the WAL.
 	applyMutex sync.Mutex
@@ -264,6 +286,7 @@ func offerError(errs chan<- error, err error) {
 
 func (e *pebbleEvents) reportFailure(err error) {
 	err = fmt.Errorf("log store: %w", err)
+	e.failure.CompareAndSwap(nil, &err)
 	offerError(e.failures, err)
 	e.OnFailure(err)
 }

@@ -15,12 +15,16 @@ import (
 // rebuiltSuffix names the copy of a store. The copy is complete if the store itself is absent.
 const rebuiltSuffix = ".rebuilt"
 
-// rebuild replaces damaged, whose live content is intact and equals disk, with
+// rebuild replaces damaged, whose live content is intact and equals content, with
 // a copy of that content, and closes it. Starting empty instead would lose the
 // cluster's only copy if this member is its only voter.
-func rebuild(damaged *Store, disk replica.Disk, directory string, options Options, damage error) error {
+func rebuild(damaged *Store, content storeContent, directory string, options Options, damage error) error {
 	fileSystem := options.FileSystem
-	if err := errors.Join(copyContent(damaged, disk, directory+rebuiltSuffix, options), damaged.Close()); err != nil {
+	err := errors.Join(copyContent(damaged, content, directory+rebuiltSuffix, options), damaged.Close())
+	if err == nil {
+		err = copyMarker(content.tail, directory, options)
+	}
+	if err != nil {
 		return fmt.Errorf("rebuild the log, which has %v: %w", damage, err) //nolint:errorlint // The live content is not corrupt.
 	}
 	target, err := Quarantine(fileSystem, fileSystem.PathDir(directory), fileSystem.PathBase(directory))
@@ -31,7 +35,18 @@ func rebuild(damaged *Store, disk replica.Disk, directory string, options Option
 	return finishRebuild(fileSystem, directory)
 }
 
-func copyContent(source *Store, disk replica.Disk, directory string, options Options) (err error) {
+// copyMarker gives the copy of the store in directory its evidence of a loss or a copy, which a crash before the end of Open must not erase.
+func copyMarker(tail *ringTail, directory string, options Options) error {
+	marker, err := readMarker(options.FileSystem, directory)
+	marker.sequence = tail.getSyncedSequence(marker.sequence)
+	if err != nil || marker.sequence == 0 {
+		return err
+	}
+	return storeMarker(directory+rebuiltSuffix, options, marker)
+}
+
+func copyContent(source *Store, content storeContent, directory string, options Options) (err error) {
+	disk := content.disk
 	destination, err := openForWriting(directory, options, true)
 	if err != nil {
 		return err
@@ -50,7 +65,10 @@ func copyContent(source *Store, disk replica.Disk, directory string, options Opt
 		}
 		index += uint64(len(entries))
 	}
-	return nil
+	if content.tail == nil {
+		return nil
+	}
+	return destination.replayTail(content.tail)
 }
 
 // finishRebuild gives a complete copy the name of the store, and removes an incomplete one.

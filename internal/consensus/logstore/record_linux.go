@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -33,4 +34,11 @@ func readFileMetadata(file *os.File) (fileMetadata, error) {
 
 func convertTimestamp(timestamp unix.StatxTimestamp) time.Time {
 	return time.Unix(timestamp.Sec, int64(timestamp.Nsec))
+}
+
+// dropCachedPages is only advice, so its failure is ignored.
+func dropCachedPages(file vfs.File) {
+	if file.Fd() != vfs.InvalidFd {
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	}
 }

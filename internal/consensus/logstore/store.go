@@ -1,4 +1,4 @@
-// Package logstore keeps a replica's log and state in Pebble, and its runtime record in a file.
+// Package logstore keeps a replica's log and state in Pebble, its latest writes in a ring, and its runtime record in a file.
 package logstore
 
 import (
@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
@@ -17,7 +19,10 @@ import (
 
 const (
 	formatVersion = 1
-	entryPrefix   = 'e'
+	// A state in ringFormatVersion starts with a ringCursor. Earlier releases refuse it, because they do not read the ring.
+	ringFormatVersion = 2
+	ringCursorSize    = 2 * 8
+	entryPrefix       = 'e'
 	// An entry's value is its term, its type and its data.
 	entryValueHeaderSize = 9
 	// loadBytes bounds one read of a pass over the whole log.
@@ -32,7 +37,10 @@ var (
 
 // Store is an open log. ReadEntries may run concurrently with Write.
 type Store struct {
-	db          *pebble.DB
+	db      *pebble.DB
+	options Options
+	// failure is the first error of Pebble or of the Writer.
+	failure     *atomic.Pointer[error]
 	fatalErrors <-chan error
 	applyMutex  *sync.Mutex
 	// marker is nil unless Open has returned the store.
@@ -41,6 +49,10 @@ type Store struct {
 	compactedIndex, lastIndex uint64
 	// membership is the value of membershipKey, or nil.
 	membership []byte
+	// cursor is nil unless the ring is in use. state is the last one that was written.
+	cursor    *ringCursor
+	state     *schema.DiskState
+	ringFiles []vfs.File
 }
 
 // entryReader is ReadEntries or readEntriesByKey.
@@ -48,14 +60,15 @@ type entryReader func(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 
 func (s *Store) load(readEntries entryReader) (replica.Disk, error) {
 	disk := replica.NewEmptyDisk()
-	state, err := s.readValue(stateKey)
+	state, cursor, err := s.readValue(stateKey)
 	if err != nil || state == nil {
 		return disk, err
 	}
+	s.cursor = cursor
 	if err := disk.State.UnmarshalVT(state); err != nil {
 		return disk, classifyError(err)
 	}
-	membership, err := s.readValue(membershipKey)
+	membership, _, err := s.readValue(membershipKey)
 	if err != nil {
 		return disk, err
 	}
@@ -87,19 +100,34 @@ func (s *Store) load(readEntries entryReader) (replica.Disk, error) {
 	return disk, nil
 }
 
-// readValue returns the value of key without its version, or nil if there is none.
-func (s *Store) readValue(key []byte) ([]byte, error) {
+// readValue returns the value of key without its version and cursor, or nil if there is none.
+func (s *Store) readValue(key []byte) ([]byte, *ringCursor, error) {
 	value, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+		return nil, nil, nil
 	} else if err != nil {
-		return nil, classifyError(err)
+		return nil, nil, classifyError(err)
 	}
 	defer closer.Close()
-	if len(value) == 0 || value[0] != formatVersion {
-		return nil, fmt.Errorf("log store key %q is not in format version %d", key, formatVersion)
+	switch {
+	case len(value) > 0 && value[0] == formatVersion:
+		return append([]byte{}, value[1:]...), nil, nil
+	case len(value) > ringCursorSize && value[0] == ringFormatVersion:
+		cursor := &ringCursor{epoch: binary.LittleEndian.Uint64(value[1:]), position: binary.LittleEndian.Uint64(value[9:])}
+		return append([]byte{}, value[1+ringCursorSize:]...), cursor, nil
+	default:
+		return nil, nil, fmt.Errorf("log store key %q is not in format version %d or %d", key, formatVersion, ringFormatVersion)
 	}
-	return append([]byte{}, value[1:]...), nil
+}
+
+// setState adds the encoded state to batch. cursor may be nil.
+func setState(batch *pebble.Batch, state []byte, cursor *ringCursor) error {
+	value := append(make([]byte, 0, 1+ringCursorSize+len(state)), formatVersion)
+	if cursor != nil {
+		value[0] = ringFormatVersion
+		value = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(value, cursor.epoch), cursor.position)
+	}
+	return batch.Set(stateKey, append(value, state...), nil)
 }
 
 func encodeEntryKey(index uint64) []byte {
@@ -172,35 +200,62 @@ func (s *Store) setMembership(membership *schema.Membership) {
 // Write stores writes atomically, with one sync of the log and one of the marker. After an error the store can only be closed.
 // If a rotation of the WAL fails, Write does not return, and only Options.OnFailure receives the error.
 func (s *Store) Write(writes ...*replica.Write) error {
+	batch, err := s.buildBatch(writes)
+	if err != nil {
+		return err
+	}
+	return s.commitBatch(batch, writes[len(writes)-1].State)
+}
+
+// buildBatch returns everything in writes except their state.
+func (s *Store) buildBatch(writes []*replica.Write) (*pebble.Batch, error) {
 	batch := s.db.NewBatch()
 	for _, write := range writes {
 		if err := s.addWrite(batch, write); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	state := append([]byte{formatVersion}, schema.MustMarshal(writes[len(writes)-1].State)...)
-	if err := batch.Set(stateKey, state, nil); err != nil {
+	return batch, nil
+}
+
+// commitBatch syncs batch together with state, and then the marker.
+func (s *Store) commitBatch(batch *pebble.Batch, state *schema.DiskState) error {
+	s.state = state
+	if err := setState(batch, schema.MustMarshal(state), s.cursor); err != nil {
 		return err
 	}
+	if err := s.syncBatch(batch); err != nil || s.marker == nil {
+		return err
+	}
+	return s.marker.update(state)
+}
+
+// syncBatch applies, syncs and closes batch.
+func (s *Store) syncBatch(batch *pebble.Batch) error {
 	// Unlike Commit, these two calls return a failed sync instead of ending the process.
-	if err := s.applyBatch(batch); err != nil {
+	if err := s.applyBatch(batch, pebble.Sync); err != nil {
 		return err
 	}
 	if err := batch.SyncWait(); err != nil {
 		return err
 	}
-	if s.marker == nil {
-		return batch.Close()
-	}
-	return errors.Join(s.marker.update(writes[len(writes)-1].State), batch.Close())
+	return batch.Close()
 }
 
-func (s *Store) applyBatch(batch *pebble.Batch) error {
+// applyBatch does not wait for a sync.
+func (s *Store) applyBatch(batch *pebble.Batch, options *pebble.WriteOptions) error {
 	if s.marker != nil { // A rebuild must not block in observeWALError, because no timeout covers Open.
 		s.applyMutex.Lock()
 		defer s.applyMutex.Unlock()
 	}
-	return s.db.ApplyNoSyncWait(batch, pebble.Sync)
+	// After an error of the WAL, Pebble would panic with its commit lock held.
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	if options.Sync {
+		return s.db.ApplyNoSyncWait(batch, options)
+	}
+	return s.db.Apply(batch, options)
 }
 
 func (s *Store) addWrite(batch *pebble.Batch, write *replica.Write) error {
@@ -229,7 +284,7 @@ func (s *Store) addWrite(batch *pebble.Batch, write *replica.Write) error {
 	return err
 }
 
-// Close closes the store. It does not wait for Pebble after a fatal error, which leaves a lock held.
+// Close closes the store, after which Pebble alone holds all writes. It does not wait for Pebble after a fatal error, which leaves a lock held.
 func (s *Store) Close() error {
 	closed := make(chan error, 1)
 	go func() {
@@ -241,7 +296,13 @@ func (s *Store) Close() error {
 		}()
 		var err error
 		if s.marker != nil {
-			err = s.marker.file.Close()
+			if s.cursor != nil && s.failure.Load() == nil {
+				s.cursor = nil
+				err = s.commitBatch(s.db.NewBatch(), s.state)
+			}
+			for _, file := range append(s.ringFiles, s.marker.file) {
+				err = errors.Join(err, file.Close())
+			}
 		}
 		closed <- errors.Join(s.db.Close(), err)
 	}()

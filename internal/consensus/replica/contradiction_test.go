@@ -294,3 +294,25 @@ func TestAppendShowsAReusedTerm(t *testing.T) {
 		require.Equal(t, test.isReused, follower.describeReusedTerm(message) != "", "%+v", test)
 	}
 }
+
+// The other founding's leader ignores the voters' answers, so it sends no append that would expose its log.
+func TestLeaderThatIgnoresAVoterDoesNotKeepItAsAFollower(t *testing.T) {
+	s := newSimulation(1, 3, 0)
+	voters, foreign := s.nodes[:2], s.nodes[2]
+	s.startAll()
+	requireResumed(t, s, voters[0])
+	foreign.initializeAgain(1, 3, func(index int) bool { return index == 2 })
+	foreign.disk.state.Term = 50
+	s.partition(foreign)
+	foreign.start()
+	s.runFor(recoveryTimeout)
+	require.Equal(t, foreign, s.findLeader())
+	for _, n := range voters {
+		foreign.replica.getPeer(n.name).contradiction = &contradiction{evidence: "planted"}
+	}
+	s.partition()
+	s.runFor(time.Second)
+	for _, n := range voters {
+		requireResumed(t, s, n)
+	}
+}

@@ -194,7 +194,8 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 		r.holdAcknowledgement(to, message)
 	case raftpb.MsgHeartbeat:
 		// Heartbeats outside a tick confirm a read, for which only voters count.
-		if r.isTicking || to.isVoter {
+		// A contradicted peer's answers are ignored, so it would follow this leader without receiving any append.
+		if (r.isTicking || to.isVoter) && to.contradiction == nil {
 			r.transmit(to, message)
 		}
 	default:
