@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs all tests. Arguments are passed to go test, for example -short or -json.
+# Runs all tests. Arguments are passed to go test, for example -short or -json. See journal/test-schedule.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -12,7 +12,7 @@ imports=$(go list -f '{{.ImportPath}} {{join .TestImports " "}} {{join .XTestImp
 cluster='testbed/(cluster|qemu)test|bench/ovstest'
 # Real sockets and real time, within the test process. The view's tests only parse addresses.
 socket=' net(/http)? ' no_socket='testbed/sim|^[^ ]*/view '
-virtual_time='testing/synctest|testbed/simnet'
+synctest='testing/synctest|testbed/simnet'
 # These run on one goroutine, so the race detector would find nothing in their long simulations.
 sequential='^[^ ]*/consensus/(replica|health)'
 # These check the promises' deadlines of 1 and 5 s under load.
@@ -21,24 +21,28 @@ mapfile -t cluster_packages < <(list_packages "$cluster" "testbed/qemutest|$dead
 mapfile -t deadline_packages < <(list_packages "$cluster" testbed/qemutest | grep -Fx -f <(list_packages "$deadline"))
 mapfile -t guest_packages < <(list_packages testbed/qemutest)
 mapfile -t socket_packages < <(list_packages "$socket" "$cluster|$no_socket")
-mapfile -t socket_race_packages < <(list_packages "$socket" "$cluster|$no_socket|$virtual_time")
+mapfile -t socket_race_packages < <(list_packages "$socket" "$cluster|$no_socket|$synctest")
 mapfile -t computation_packages < <(list_packages . "$cluster|$socket"; list_packages "$no_socket" "$cluster")
-mapfile -t computation_race_packages < <(list_packages . "$cluster|$socket|$virtual_time|$sequential"; list_packages "$no_socket" "$cluster|$virtual_time")
-mapfile -t virtual_time_packages < <(list_packages "$virtual_time" "$cluster" | grep -Fxv -f <(printf '%s\n' "${socket_packages[@]}"))
-mapfile -t socket_virtual_time_packages < <(list_packages "$virtual_time" "$cluster" | grep -Fx -f <(printf '%s\n' "${socket_packages[@]}"))
+mapfile -t computation_race_packages < <(list_packages . "$cluster|$socket|$synctest|$sequential"; list_packages "$no_socket" "$cluster|$synctest")
+mapfile -t synctest_packages < <(list_packages "$synctest" "$cluster" | grep -Fxv -f <(printf '%s\n' "${socket_packages[@]}"))
+mapfile -t socket_synctest_packages < <(list_packages "$synctest" "$cluster" | grep -Fx -f <(printf '%s\n' "${socket_packages[@]}"))
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
-# All packages share one limit on the loaded clusters: see clustertest.RunInParallel.
+# All packages share the limits on clusters and guests: see package slot.
 export HOLDFAST_TEST_SLOT_DIRECTORY=$work_directory
 core_count=$(nproc)
-test_flags=(-count 1 -timeout 60m -p $(((core_count + 1) / 2)) "$@")
+test_flags=(-count 1 -timeout 80m -p $(((core_count + 1) / 2)) "$@")
 
-run_stage() {
+run_command() {
   local name=$1 start=$SECONDS
   shift
-  go test "${test_flags[@]}" "$@" || touch "$work_directory/failed"
-  echo "test.sh: $name took $((SECONDS - start)) s" >&2
+  "$@" || touch "$work_directory/failed"
+  echo "test.sh: $name took $((SECONDS - start)) s, and ended at $SECONDS s" >&2
+}
+
+run_stage() {
+  run_command "$1" go test "${test_flags[@]}" "${@:2}"
 }
 
 # The race detector costs up to ten times the CPU, and -short gives it fewer seeds.
@@ -52,35 +56,47 @@ start_in_background() {
   ((core_count >= 16)) || wait
 }
 
-run_main_stages() {
-  # Computations use every core, and clusters most, so the socket tests and their deadlines run between them.
-  start_in_background run_stage "the computations" "${computation_packages[@]}"
-  run_race_stage "the computations" "${computation_race_packages[@]}"
-  wait
-
-  # The other stages measure real time. They leave most cores idle, because a virtual machine's host can take half of them.
-  # Dozens of clusters in one process stall it for longer than a leader's quorum check.
-  local socket_flags=(-p $(((core_count + 7) / 8)) -parallel $((core_count >= 16 ? core_count / 8 : 2)))
-  start_in_background run_race_stage "the socket tests with virtual time" -cpu 1 "${socket_virtual_time_packages[@]}"
-  run_stage "the socket tests" "${socket_flags[@]}" "${socket_packages[@]}"
-  run_race_stage "the socket tests" "${socket_flags[@]}" "${socket_race_packages[@]}"
-  wait
-
-  go build -buildvcs=false -o "$work_directory/holdfast" ./cmd/holdfast
-  start_in_background run_race_stage "the clusters" ./internal/testbed/racetest
-  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the cluster tests" -parallel $(((core_count + 3) / 4)) "${cluster_packages[@]}"
-  wait
-
-  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests of deadlines" -parallel $((core_count >= 20 ? 2 : 1)) "${deadline_packages[@]}"
-
-  # Beside loaded clusters, an emulated guest can need more than the client's 2 s for a TLS handshake.
-  # Most of these wait for a slot, which must not keep the others from starting. On a small machine, a guest needs all cores.
-  HOLDFAST_TEST_BINARY=$work_directory/holdfast run_stage "the tests with guests" -parallel $((core_count >= 8 ? 2 * core_count : 1)) "${guest_packages[@]}"
+# lower_priority lets the stages that measure real time preempt this subshell's.
+lower_priority() {
+  renice --priority 19 --pid $BASHPID >/dev/null
+  "$@"
 }
 
+build_programs() {
+  go build -buildvcs=false -o "$work_directory/holdfast" ./cmd/holdfast
+  # Compile the tests of real time now, so that no compiler competes with them.
+  go test -exec true "${socket_packages[@]}" "${cluster_packages[@]}" "${deadline_packages[@]}" "${guest_packages[@]}" >/dev/null
+  go test -exec true -race "${socket_race_packages[@]}" "${socket_synctest_packages[@]}" ./internal/testbed/racetest >/dev/null
+}
+
+run_socket_and_cluster_stages() {
+  # Dozens of clusters in one process stall it for longer than a leader's quorum check.
+  local socket_flags=(-p $(((core_count + 7) / 8)) -parallel $((core_count >= 16 ? core_count / 8 : 2)))
+  run_stage "the socket tests" "${socket_flags[@]}" "${socket_packages[@]}"
+  run_race_stage "the socket tests" "${socket_flags[@]}" "${socket_race_packages[@]}"
+  run_race_stage "the socket tests with synctest" -cpu 1 "${socket_synctest_packages[@]}"
+  run_stage "the cluster tests" -p 2 -parallel $(((core_count + 7) / 8)) "${cluster_packages[@]}"
+  HOLDFAST_TEST_BINARY='' run_race_stage "the clusters" ./internal/testbed/racetest
+}
+
+run_main_stages() {
+  start_in_background run_stage "the computations" "${computation_packages[@]}"
+  build_programs
+  wait
+
+  # These measure real time. Most of their tests wait for a slot, which must not keep the others from starting.
+  export HOLDFAST_TEST_BINARY=$work_directory/holdfast
+  start_in_background run_stage "the tests of deadlines" -parallel $((core_count >= 10 ? core_count / 10 : 1)) "${deadline_packages[@]}"
+  start_in_background run_socket_and_cluster_stages
+  # On a small machine, a guest needs all cores.
+  run_stage "the tests with guests" -parallel $((core_count >= 8 ? 2 * core_count : 1)) "${guest_packages[@]}"
+  wait
+}
+
+start_in_background lower_priority run_race_stage "the computations" "${computation_race_packages[@]}"
 # In Go 1.26, all timers of a synctest bubble share one context of the race detector,
 # which crashes if two threads fire timers at once.
-start_in_background run_race_stage "the tests in virtual time" -cpu 1 "${virtual_time_packages[@]}"
-(run_main_stages) # In a subshell, wait ignores the stage above.
+start_in_background lower_priority run_race_stage "the tests with synctest" -cpu 1 "${synctest_packages[@]}"
+(run_main_stages) # In a subshell, wait ignores the stages above.
 wait
 [ ! -e "$work_directory/failed" ]

@@ -26,7 +26,7 @@ import (
 // testTimeout bounds one test on a machine that many test packages share.
 const testTimeout = time.Minute
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { clustertest.MainWithoutLoad(m) }
 
 // fixture is a cluster of real processes, or in virtual time of goroutines.
 type fixture struct {

@@ -17,7 +17,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) { clustertest.MainWithoutLoad(m) }
 
 // site is a cluster and two hypervisors, whose namespaces a veth pair connects.
 type site struct {

@@ -33,9 +33,6 @@ const kernelParameters = "console=ttyS0 quiet panic=-1 tsc=reliable clocksource=
 // QEMU's -icount is no alternative: with it, version 7.2 can corrupt the guest's flags register.
 const slowClockParameter = "tsc_early_khz=20000000"
 
-// coresPerGuest covers a guest's CPU and QEMU's threads for file access, also while a host takes half of them.
-const coresPerGuest = 3
-
 // slotDirectory is read before TestMain removes the variable. Without it, only the flag -parallel limits the guests.
 var slotDirectory = os.Getenv(slot.DirectoryVariable)
 
@@ -55,7 +52,7 @@ func Run(t *testing.T, test func(t *testing.T), environment ...string) {
 	}
 	kernel := requireKernel(t)
 	if slotDirectory != "" {
-		slot.Acquire(t, filepath.Join(slotDirectory, "guest-"), coresPerGuest)
+		slot.Guests.Acquire(t, slotDirectory)
 	}
 	outputDirectory, initrd := t.TempDir(), filepath.Join(t.TempDir(), "initrd")
 	require.NoError(t, kernel.writeInitrd(initrd, initScript, buildJob(t, environment), "virtio_pci", "9pnet_virtio", "9p"))

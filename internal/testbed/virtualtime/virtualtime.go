@@ -115,7 +115,7 @@ func runChild(t *testing.T) {
 	t.Helper()
 	binary, err := buildChildBinary()
 	require.NoError(t, err)
-	slot.Acquire(t, filepath.Join(slotDirectory, "virtual-"), 1) // A child takes one core and up to 1 GB.
+	slot.VirtualTime.Acquire(t, slotDirectory)
 
 	ctx, cancel := context.WithTimeout(t.Context(), realTimeout)
 	defer cancel()
