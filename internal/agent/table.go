@@ -250,6 +250,9 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 func (t *table) commit(change *reconcile.Change) {
 	phasetrace.RecordSwitch(phasetrace.Received, t.input.GetFence().Hypervisor, t.input.GetFence().Version)
 	t.retained.save(t.input, change)
+	if slices.ContainsFunc(change.Removed, pipeline.NeedsCompile) || slices.ContainsFunc(change.Added, pipeline.NeedsCompile) {
+		t.needsSynchronize.Store(true)
+	}
 	if !t.needsSynchronize.Load() {
 		next := t.getPending()
 		next.backlog.Add(change)

@@ -13,8 +13,8 @@ import (
 	"net/netip"
 )
 
-// Entry is one key and value of a partition. The top four or eight bits of Key
-// are its Kind, so a valid Key is never zero. The types in kinds.go give the layouts.
+// Entry is one key and value of a partition. The top 4, 8 or 16 bits of Key
+// give its Kind, so a valid Key is never zero. The types in kinds.go give the layouts.
 type Entry struct {
 	Key   uint64
 	Value uint64
@@ -28,20 +28,30 @@ type Record struct {
 
 // Kind returns the type of the entry.
 func (e Entry) Kind() Kind {
-	if e.Key>>extendedKindShift >= uint64(firstExtendedKind) {
-		return Kind(e.Key >> extendedKindShift)
+	switch firstByte := Kind(e.Key >> extendedKindShift); {
+	case firstByte < firstExtendedKind:
+		return Kind(e.Key >> kindShift)
+	case firstByte == kindEscape:
+		return Kind(e.Key >> escapedKindShift)
+	default:
+		return firstByte
 	}
-	return Kind(e.Key >> kindShift)
 }
 
 // IsValid reports whether the entry is of a known kind.
 func (e Entry) IsValid() bool {
-	kind := e.Kind()
-	return kind != 0 && kind < kindLimit || kind >= firstExtendedKind && kind < extendedKindLimit
+	switch kind := e.Kind(); {
+	case Kind(e.Key>>extendedKindShift) != kindEscape:
+		return kind != 0
+	case kind == KindPipelineOptions:
+		return e.PipelineOptions()&^Version5Options == 0
+	default:
+		return kind >= firstEscapedKind && kind < escapedKindLimit
+	}
 }
 
 // KindCount is the number of known kinds.
-const KindCount = int(kindLimit-1) + int(extendedKindLimit-firstExtendedKind)
+const KindCount = int(kindLimit-1) + int(kindEscape-firstExtendedKind) + int(escapedKindLimit-firstEscapedKind)
 
 // PartitionKind is the type of a partition.
 type PartitionKind uint8

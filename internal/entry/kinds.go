@@ -50,8 +50,16 @@ const (
 	KindFloatingIP       Kind = 0xfd
 	KindMigrationCopy    Kind = 0xfe
 
-	extendedKindLimit Kind = 0xff
+	kindEscape        Kind = 0xff
 	firstExtendedKind Kind = 0xf0
+)
+
+// The escaped kinds take the byte of a key that follows kindEscape. Their numbers are those that the other kinds leave.
+const (
+	KindPipelineOptions Kind = 0x10
+
+	firstEscapedKind Kind = 0x10
+	escapedKindLimit Kind = 0x11
 )
 
 // Ranges of the numbers that the state machine allocates. All start at 1.
@@ -68,6 +76,7 @@ const GroupBlockSize = 64
 const (
 	kindShift         = 60
 	extendedKindShift = 56
+	escapedKindShift  = 48
 	ownerShift        = 48
 	slotShift         = 44
 	macMask           = 1<<48 - 1
@@ -79,6 +88,10 @@ func newEntry(kind Kind, key, value uint64) Entry {
 
 func newExtendedEntry(kind Kind, key, value uint64) Entry {
 	return Entry{uint64(kind)<<extendedKindShift | key, value}
+}
+
+func newEscapedEntry(kind Kind, key, value uint64) Entry {
+	return newExtendedEntry(kindEscape, uint64(kind)<<escapedKindShift|key, value)
 }
 
 func encodeBool(value bool) uint64 {

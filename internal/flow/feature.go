@@ -9,13 +9,24 @@ type feature struct {
 	// staticRules are in every table whose entry.Host has HasServices.
 	staticRules []Rule
 	// isGuard makes them need HasVersion4Flows as well.
-	isGuard   bool
-	templates map[shape]template
-	entries   map[entry.Kind]entryDeclaration
+	isGuard bool
+	// option, unless 0, selects staticRules instead, and enables obsoletes and successors. options.go applies it.
+	option entry.PipelineOptions
+	// obsoletes, unless nil, selects static flows of an entry.Host or of AppendCommonStatic to remove.
+	obsoletes func(Rule) bool
+	// successors replaces each flow of a shape by one flow of each listed shape, with the same operands.
+	// A flow of another shape needs another match or priority. To add to a flow, list its own shape too.
+	successors    map[shape][]shape
+	templates     map[shape]template
+	wideTemplates map[shape]wideTemplate
+	entries       map[entry.Kind]entryDeclaration
 }
 
 // template expands the operands of a flow of one shape. Its table, priority and match must not depend on value.
 type template func(scope, operands, value uint64) Rule
+
+// wideTemplate is template for a wide shape. address is part of the key, and wideValue is not.
+type wideTemplate func(scope, operands uint64, address Bits, value uint64, wideValue Bits) Rule
 
 type entryDeclaration struct {
 	// compile is nil if the flows depend on the bindings too. An entry that only the agent reads needs no declaration.
@@ -37,24 +48,28 @@ var features = []*feature{
 	&agentFeature, &dhcpFeature, &routerICMPFeature, &addressPairFeature, &providerFeature, &floatingIPFeature, &migrationFeature,
 	&foreignPortFeature, &guestMACFeature, &fragmentFeature, &pathMTUFeature, &pairClaimFeature, &ruleContextFeature,
 	&outsideSourceFeature, &floatingOwnerFeature, &arpLimitFeature, &dhcpRenewalFeature, &outsideDestinationFeature,
+	&packedFlagsFeature, &ipv6Feature,
 }
 
-// templates and entryDeclarations are indexed by shape and by entry.Kind.
-var templates, entryDeclarations = func() (templates [256]template, declarations [256]entryDeclaration) {
+// The templates are indexed by shape, and entryDeclarations by entry.Kind.
+var templates, wideTemplates, entryDeclarations = func() (templates [256]template, wideTemplates [256]wideTemplate, declarations [256]entryDeclaration) {
 	for _, declared := range features {
 		for kind, expand := range declared.templates {
 			templates[kind] = expand
+		}
+		for kind, expand := range declared.wideTemplates {
+			wideTemplates[kind] = expand
 		}
 		for kind, declaration := range declared.entries {
 			declarations[kind] = declaration
 		}
 	}
-	return templates, declarations
+	return templates, wideTemplates, declarations
 }()
 
 func appendFeatureStatic(flows []Flow, hasVersion4Flows bool) []Flow {
 	for featureIndex, declared := range features {
-		if declared.isGuard && !hasVersion4Flows {
+		if declared.option != 0 || declared.isGuard && !hasVersion4Flows {
 			continue
 		}
 		for index := range declared.staticRules {

@@ -19,7 +19,7 @@ var (
 	matchUnknownARPKind = matchExact(registerARPKind, 0)
 	matchAnnouncement   = matchExact(registerARPKind, arpKindAnnouncement)
 	matchPortARP        = matchExact(RegisterRequest, uint64(RequestPortARP))
-	matchAddressAlias   = Match{FieldEthSource, uint64(entry.ComputeAlias("", []entry.IP{0})), 0xffff << 32}
+	matchAddressAlias   = matchMasked(FieldEthSource, uint64(entry.ComputeAlias("", []entry.IP{0})), 0xffff<<32)
 	loadARPKind         = []Action{Move{FieldARPTargetIP, RegisterNeighborIP}, Move{FieldARPSenderIP, RegisterMark}, Resubmit{TableARPKind}}
 )
 
@@ -85,7 +85,7 @@ func newAddressComparison() (rules []Rule) {
 		bit := uint64(1) << index
 		for _, value := range []uint64{0, bit} {
 			rules = append(rules, Rule{TableARPKind, priorityNormal,
-				[]Match{{RegisterNeighborIP, value, bit}, {RegisterMark, value ^ bit, bit}}, []Action{SetField{registerARPKind, arpKindOther}}})
+				[]Match{matchMasked(RegisterNeighborIP, value, bit), matchMasked(RegisterMark, value^bit, bit)}, []Action{SetField{registerARPKind, arpKindOther}}})
 		}
 	}
 	return rules

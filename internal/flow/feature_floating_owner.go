@@ -46,7 +46,7 @@ func newFloatingOwnerLookup(source, destination Field) []Action {
 func newOwnerlessRules(half, mask uint64) []Rule {
 	matchHalf := matchExact(registerMarkHalf, half)
 	return []Rule{
-		{TableFloatingOwner, priorityOverride, []Match{{FieldConntrackMark, 0, mask}, matchHalf}, nil},
+		{TableFloatingOwner, priorityOverride, []Match{matchMasked(FieldConntrackMark, 0, mask), matchHalf}, nil},
 		{TableFloatingOwner, priorityOverride + 1, []Match{matchUnmarked, matchHalf}, []Action{SetField{registerMarkHalf, 0}, Resubmit{TableFloatingOwner}}},
 	}
 }

@@ -88,7 +88,7 @@ func AppendNeighbor(flows []Flow, network uint32, neighbor entry.Neighbor) []Flo
 	if neighbor.Role == entry.RoleFloating {
 		return append(flows, newFlow(shapeFloatingOwner, uint64(network), uint64(neighbor.IP), uint64(neighbor.Owner)))
 	}
-	flows = append(flows, NewNeighbor(network, neighbor))
+	flows = appendResolution(flows, network, neighbor)
 	if neighbor.ForeignTenant != 0 {
 		flows = append(flows, newFlow(shapeForeignNeighbor, uint64(network), uint64(neighbor.IP), uint64(neighbor.ForeignTenant)))
 	}

@@ -52,7 +52,7 @@ type translationDirection struct {
 const directionOutbound, directionInbound = 0, 1
 
 var (
-	matchFragment         = Match{FieldFragment, IsFragment, IsFragment}
+	matchFragment         = matchMasked(FieldFragment, IsFragment, IsFragment)
 	translationDirections = [...]translationDirection{
 		directionOutbound: {TableOutbound, FieldSourceIP, FieldEthSource, FieldEthDestination, phaseSourceTranslated, matchState(StateTracked, 0)},
 		directionInbound:  {TableInbound, FieldDestinationIP, FieldEthDestination, FieldEthSource, phaseDestinationTranslated, matchExact(RegisterPhase, phaseSourceTranslated)},
@@ -78,7 +78,7 @@ func sortMatches(matches ...Match) []Match {
 func newFragmentRules(index uint64, conditions ...Match) (rules []Rule) {
 	direction := translationDirections[index]
 	for _, protocol := range []uint64{ProtocolTCP, ProtocolUDP} {
-		matches := append([]Match{matchIPv4, matchExact(FieldProtocol, protocol), {RegisterPhase, 0, direction.donePhase}, matchFragment}, conditions...)
+		matches := append([]Match{matchIPv4, matchExact(FieldProtocol, protocol), matchMasked(RegisterPhase, 0, direction.donePhase), matchFragment}, conditions...)
 		rules = append(rules, Rule{direction.table, priorityGuard, sortMatches(matches...), []Action{SetField{registerStage, stageStart | index}, Resubmit{TableFragments}}})
 	}
 	// The fragments of an incomplete datagram return invalid, and must not wait in the queue again.
@@ -92,14 +92,14 @@ func newFragmentRules(index uint64, conditions ...Match) (rules []Rule) {
 func newPortComparison() []Rule {
 	// Open vSwitch looks a fragment up with port 0, but an action reads the port.
 	rules := []Rule{{TableFragments, priorityOverride, []Match{
-		matchIPv4, matchUDP, matchExact(registerStage, stageTranslated|directionInbound), {RegisterPhase, 0, phasePortLoaded}, matchExact(FieldFragment, IsFragment),
+		matchIPv4, matchUDP, matchExact(registerStage, stageTranslated|directionInbound), matchMasked(RegisterPhase, 0, phasePortLoaded), matchExact(FieldFragment, IsFragment),
 	}, []Action{MoveBits{FieldUDPSource, RegisterMark, 0, 16}, SetField{RegisterPhase, phasePortLoaded}, Resubmit{TableFragments}}}}
 	for index := range FieldUDPSource.Width() {
 		bit := uint64(1) << index
 		for _, value := range []uint64{0, bit} {
 			rules = append(rules, Rule{TableFragments, priorityOverride, []Match{
-				matchValid, matchExact(FieldConntrackProtocol, ProtocolUDP), {FieldConntrackSourcePort, value, bit}, matchIPv4,
-				{RegisterMark, value ^ bit, bit}, matchExact(RegisterPhase, phasePortLoaded),
+				matchValid, matchExact(FieldConntrackProtocol, ProtocolUDP), matchMasked(FieldConntrackSourcePort, value, bit), matchIPv4,
+				matchMasked(RegisterMark, value^bit, bit), matchExact(RegisterPhase, phasePortLoaded),
 			}, nil})
 		}
 	}

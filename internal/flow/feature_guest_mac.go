@@ -17,12 +17,12 @@ const (
 var guestMACFeature = feature{
 	isGuard: true,
 	staticRules: []Rule{
-		{TableRemoteSwitch, priorityGuard, []Match{matchIPv4, {FieldEthDestination, multicastBit, multicastBit}}, nil},
+		{TableRemoteSwitch, priorityGuard, []Match{matchIPv4, matchMasked(FieldEthDestination, multicastBit, multicastBit)}, nil},
 		{Table: TablePhysicalSource},
 		// The learned flow of the advertisements would pass the request to each peer.
 		{TableNeighbors, priorityGuard - 1, []Match{matchARP, matchExact(RegisterNeighborIP, uint64(VRRPGroup))}, nil},
 		// An advertisement travels to each peer's own MAC, but the guest may listen on a device with another.
-		{TableOutput, priorityGuard, []Match{matchIPv4, {FieldEthDestination, 0, multicastBit}, matchExact(FieldDestinationIP, uint64(VRRPGroup))},
+		{TableOutput, priorityGuard, []Match{matchIPv4, matchMasked(FieldEthDestination, 0, multicastBit), matchExact(FieldDestinationIP, uint64(VRRPGroup))},
 			[]Action{SetField{FieldEthDestination, vrrpGroupMAC}, Resubmit{TableOutput}}},
 		// A physical machine answers to the port's MAC, also if a pair's MAC has asked.
 		{TableOutput, priorityGuard, []Match{matchARP, matchExact(RegisterDelivering, 0), matchARPReply},

@@ -47,7 +47,7 @@ var migrationFeature = feature{
 				tunneledMAC = copied.Tag.ApplyTo(copied.MAC)
 			}
 			return Rule{TableLocalSwitch, priorityNormal + 50,
-				[]Match{{RegisterDestination, before, copiedMask}, matchExact(RegisterNetwork, network), matchExact(FieldEthDestination, mac)}, []Action{
+				[]Match{matchMasked(RegisterDestination, before, copiedMask), matchExact(RegisterNetwork, network), matchExact(FieldEthDestination, mac)}, []Action{
 					SetField{FieldEthDestination, uint64(tunneledMAC)}, SetField{FieldTunnelID, network}, SetField{FieldTunnelDestination, uint64(copied.TunnelIP)},
 					Resubmit{TableCopy}, SetField{FieldEthDestination, mac}, SetField{RegisterDestination, after}, Resubmit{TableLocalSwitch},
 				}}
@@ -63,15 +63,15 @@ var migrationFeature = feature{
 		// A local sender does not know whether the guest is here.
 		shapePhysicalCopy: func(network, mac, _ uint64) Rule {
 			return Rule{TableLocalSwitch, priorityNormal + 49,
-				[]Match{{RegisterDestination, 0, copiedMask}, matchExact(RegisterOrigin, originVerified), matchExact(RegisterNetwork, network), matchExact(FieldEthDestination, mac)},
+				[]Match{matchMasked(RegisterDestination, 0, copiedMask), matchExact(RegisterOrigin, originVerified), matchExact(RegisterNetwork, network), matchExact(FieldEthDestination, mac)},
 				[]Action{Resubmit{TableRemoteSwitch}, SetField{RegisterDestination, copiedToBoth}, Resubmit{TableLocalSwitch}}}
 		},
 		// The forced commit corrects the direction of an entry that the copy of a reply has created.
 		shapeTransfer: func(scope, mac, slot uint64) Rule {
 			prefix, network := unpackWords(scope)
-			actions := NewTransferActions(uint16(slot), entry.MAC(prefix<<32) == TransferOriginal)
+			actions := newTransferActions(uint16(slot), entry.MAC(prefix<<32) == TransferOriginal)
 			return Rule{TableLocalSwitch, priorityNormal - 1,
-				[]Match{matchIPv4, matchExact(RegisterNetwork, network), matchTunnel, matchExact(FieldEthSource, mac), {FieldEthDestination, prefix << 32, 0xffff << 32}}, actions}
+				[]Match{matchIPv4, matchExact(RegisterNetwork, network), matchTunnel, matchExact(FieldEthSource, mac), matchMasked(FieldEthDestination, prefix<<32, 0xffff<<32)}, actions}
 		},
 	},
 	entries: map[entry.Kind]entryDeclaration{
@@ -97,10 +97,15 @@ var migrationFeature = feature{
 }
 
 // NewTransferActions returns the actions with which a transfer packet recreates its connection in the zone of slot.
+// They set RegisterOrigin in both layouts of the flags, so they suit any table. TableZone then drops the packet.
 func NewTransferActions(slot uint16, isOriginal bool) []Action {
+	return append([]Action{SetField{unpackedRegisters[RegisterOrigin], originTransfer}}, newTransferActions(slot, isOriginal)...)
+}
+
+func newTransferActions(slot uint16, isOriginal bool) []Action {
 	actions := []Action{SetField{RegisterSlot, uint64(slot)}, SetField{RegisterOrigin, originTransfer}, MoveBits{FieldEthDestination, RegisterMark, 0, 32}, Track{RegisterSlot, TableZone}}
 	if isOriginal {
-		actions[len(actions)-1] = CommitMark{RegisterSlot, RegisterMark, TableZone, true}
+		actions[len(actions)-1] = CommitMark{Zone: RegisterSlot, Mark: RegisterMark, Table: TableZone, Force: true}
 	}
 	return actions
 }

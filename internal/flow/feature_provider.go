@@ -40,7 +40,7 @@ func NarrowSimulatedPort(f Flow) Flow {
 		vlan, port := unpackWords(segment)
 		return packWords(uint32(vlan), uint32(firstPort+port%(firstReservedPort-firstPort)))
 	}
-	switch shape(f.Key[0] >> shapeShift) {
+	switch f.Key.getShape() {
 	case shapeProviderInput, shapeProviderARPInput:
 		f.Key[1] = narrow(f.Key[1])
 	case shapeProviderOutput:

@@ -45,5 +45,5 @@ func appendRuleContext(matches []Match, mask uint64) []Match {
 	if mask == 0 {
 		return matches
 	}
-	return append(matches, Match{registerRuleContext, 0, mask})
+	return append(matches, matchMasked(registerRuleContext, 0, mask))
 }

@@ -6,28 +6,28 @@
 package flow
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// Key identifies a flow's table, priority and match. It is never zero.
-type Key [2]uint64
+// Key identifies a flow's table, priority and match. It is never zero. Its last two words are 0 unless it IsWide.
+type Key [4]uint64
 
 // Compare defines a total order of keys, which is unrelated to lookup order.
-func (k Key) Compare(other Key) int {
-	if k[0] != other[0] {
-		return cmp.Compare(k[0], other[0])
-	}
-	return cmp.Compare(k[1], other[1])
+func (k Key) Compare(other Key) int { return slices.Compare(k[:], other[:]) }
+
+// IsWide reports whether the flows with k have a shape with IPv6 operands.
+func (k *Key) IsWide() bool {
+	return shape(k[0]>>shapeShift)-firstWideShape < wideShapeLimit-firstWideShape
 }
 
-// Flow is the compact, pointer-free form of a flow. Value holds the operands of
-// its actions, and is never all ones.
+// Flow is the compact, pointer-free form of a flow. Value and WideValue hold the operands
+// of its actions. Value is never all ones, and WideValue is zero unless Key IsWide.
 type Flow struct {
-	Key   Key
-	Value uint64
+	Key       Key
+	Value     uint64
+	WideValue Bits
 }
 
 // String returns the flow in ovs-ofctl syntax.
@@ -50,18 +50,24 @@ type Digest uint64
 // ComputeDigest returns the Digest of flows.
 func ComputeDigest(flows []Flow) Digest {
 	var digest Digest
-	for _, current := range flows {
-		digest.Add(current)
+	for index := range flows {
+		digest += flows[index].computeHash()
 	}
 	return digest
 }
 
 // Add includes f in the set.
-func (d *Digest) Add(f Flow) { *d += hashFlow(f) }
+func (d *Digest) Add(f Flow) { *d += f.computeHash() }
 
 // Remove excludes f, which must be in the set.
-func (d *Digest) Remove(f Flow) { *d -= hashFlow(f) }
+func (d *Digest) Remove(f Flow) { *d -= f.computeHash() }
 
-func hashFlow(f Flow) Digest {
-	return Digest(entry.MixBits(entry.MixBits(entry.MixBits(f.Key[0])^f.Key[1]) ^ f.Value))
+func (f *Flow) computeHash() Digest {
+	hash := entry.MixBits(entry.MixBits(entry.MixBits(f.Key[0])^f.Key[1]) ^ f.Value)
+	if f.Key.IsWide() {
+		for _, word := range [...]uint64{f.Key[2], f.Key[3], f.WideValue.High, f.WideValue.Low} {
+			hash = entry.MixBits(hash ^ word)
+		}
+	}
+	return Digest(hash)
 }

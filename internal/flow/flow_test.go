@@ -12,14 +12,15 @@ import (
 )
 
 func TestRulesKeepTheirInvariants(t *testing.T) {
-	for _, current := range vswitchtest.NewSampleTable() {
+	for _, current := range slices.Concat(vswitchtest.ListSampleTables()...) {
 		rule := current.Expand()
 		require.NotZero(t, current.Key)
 		require.NotZero(t, ^current.Value, "%s", rule)
+		require.True(t, current.Key.IsWide() || current == flow.Flow{Key: flow.Key{current.Key[0], current.Key[1]}, Value: current.Value}, "%s", rule)
 		require.NotEmpty(t, rule.Table.Name(), "%s", rule)
 		require.True(t, slices.IsSortedFunc(rule.Matches, func(a, b flow.Match) int { return cmp.Compare(a.Field, b.Field) }), "%s", rule)
 		for _, match := range rule.Matches {
-			require.True(t, match.Mask != 0 && match.Value&^match.Mask == 0 && match.Mask <= match.Field.FullMask(), "%s", rule)
+			require.True(t, match.Mask != flow.Bits{} && match.Value.And(match.Mask) == match.Value && match.Mask.And(match.Field.FullMask()) == match.Mask, "%s", rule)
 		}
 		for index, action := range rule.Actions {
 			switch action := action.(type) {

@@ -26,7 +26,7 @@ var (
 	// The userspace datapath appends queued fragments, of any zone, to the packets of
 	// any conntrack action. Every such action therefore continues in TableZone.
 	trackActions  = []Action{SetField{RegisterPhase, phaseTracked}, Track{RegisterSlot, TableZone}}
-	commitActions = []Action{SetField{RegisterPhase, phaseCommitted}, CommitMark{RegisterSlot, RegisterMark, TableZone, false}}
+	commitActions = []Action{SetField{RegisterPhase, phaseCommitted}, CommitMark{Zone: RegisterSlot, Mark: RegisterMark, Table: TableZone}}
 )
 
 // isolationRules are the flows that depend on the presence of an entry.Host, but not on its value.
@@ -56,7 +56,7 @@ var isolationRules = append([]Rule{
 	// The forced commit turns the entry into the packet's direction, so that the rules
 	// see a new connection. If they deny it, the entry stays ownerless and blocks nothing.
 	{TableReplace, priorityNormal, []Match{matchIPv4, matchExact(RegisterPhase, phaseTracked)},
-		[]Action{SetField{RegisterMark, markOwnerless}, SetField{RegisterPhase, phaseReplaced}, CommitMark{RegisterSlot, RegisterMark, TableZone, true}}},
+		[]Action{SetField{RegisterMark, markOwnerless}, SetField{RegisterPhase, phaseReplaced}, CommitMark{Zone: RegisterSlot, Mark: RegisterMark, Table: TableZone, Force: true}}},
 	{TableReplace, priorityNormal, []Match{matchOriginal, matchExact(RegisterPhase, phaseReplaced)}, []Action{Resubmit{TableGroups}}},
 	// An ICMP error never changes the entry of the connection that it quotes.
 	{TableReplace, priorityOverride, []Match{matchRelated}, nil},
@@ -92,7 +92,7 @@ func newMarkComparison() (rules []Rule) {
 		bit := uint64(1) << index
 		for _, value := range []uint64{0, bit} {
 			rules = append(rules, Rule{TableOwnerCheck, priorityNormal,
-				[]Match{{FieldConntrackMark, value, bit}, {RegisterMark, value ^ bit, bit}}, []Action{Resubmit{TableReplace}}})
+				[]Match{matchMasked(FieldConntrackMark, value, bit), matchMasked(RegisterMark, value^bit, bit)}, []Action{Resubmit{TableReplace}}})
 		}
 	}
 	return rules
@@ -187,5 +187,5 @@ func expandIsolation(kind shape, scope, operands, value uint64) (rule Rule, foun
 // GetZone returns the conntrack zone that the flow with k assigns to a network
 // and a tenant. The flow's Value changes exactly when these do.
 func (k Key) GetZone() (zone uint16, found bool) {
-	return uint16(k[0]), shape(k[0]>>shapeShift) == shapePortContext
+	return uint16(k[0]), k.getShape() == shapePortContext
 }

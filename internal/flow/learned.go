@@ -2,6 +2,13 @@ package flow
 
 import "github.com/nalora-cloud/holdfast/internal/entry"
 
+// A learned flow is the same with and without entry.OptionPackedFlags, because the agent writes it
+// outside any batch. It has these registers, which no IPv4 or ARP packet needs for an address.
+const (
+	learnedDelivering  = FieldRegister15
+	learnedDestination = FieldRegister13
+)
+
 // LearnedKey identifies a flow of TableLearned that the agent derives from packets. Such flows are no
 // part of the table of a view. They only select among MACs, which the view's flows then switch and filter.
 //
@@ -22,14 +29,14 @@ func (k LearnedKey) IsDelivery() bool { return k.Slot != 0 && k.IP != VRRPGroup 
 // NewRule returns the flow with k.
 func (k LearnedKey) NewRule(macs []entry.MAC) Rule {
 	slot, network := matchExact(RegisterSlot, uint64(k.Slot)), matchExact(RegisterNetwork, uint64(k.Network))
-	matches, next := []Match{matchExact(RegisterNeighborIP, uint64(k.IP)), matchExact(RegisterDelivering, 0), network}, []Action{Resubmit{TableResolved}}
+	matches, next := []Match{matchExact(RegisterNeighborIP, uint64(k.IP)), matchExact(learnedDelivering, 0), network}, []Action{Resubmit{TableResolved}}
 	if k.IsARP {
-		matches = []Match{matchARP, slot, matchExact(RegisterDelivering, 1), network, matchExact(FieldARPTargetIP, uint64(k.IP))}
+		matches = []Match{matchARP, slot, matchExact(learnedDelivering, 1), network, matchExact(FieldARPTargetIP, uint64(k.IP))}
 		next = []Action{Move{FieldEthDestination, FieldARPTargetMAC}}
 	} else if k.IsDelivery() {
-		matches, next = []Match{matchIPv4, slot, matchExact(RegisterDelivering, 1), network, matchExact(FieldDestinationIP, uint64(k.IP))}, nil
+		matches, next = []Match{matchIPv4, slot, matchExact(learnedDelivering, 1), network, matchExact(FieldDestinationIP, uint64(k.IP))}, nil
 	} else if k.Slot != 0 {
-		matches, next = append([]Match{slot}, matches...), []Action{SetField{RegisterDestination, 0}, Resubmit{TableLocalSwitch}}
+		matches, next = append([]Match{slot}, matches...), []Action{SetField{learnedDestination, 0}, Resubmit{TableLocalSwitch}}
 	}
 	rule := Rule{Table: TableLearned, Priority: priorityNormal, Matches: matches}
 	for _, mac := range macs {
@@ -43,11 +50,11 @@ func ParseLearned(rule Rule) (key LearnedKey, macs []entry.MAC) {
 	for _, match := range rule.Matches {
 		switch match.Field {
 		case RegisterNetwork:
-			key.Network = uint32(match.Value)
+			key.Network = uint32(match.Value.Low)
 		case RegisterSlot:
-			key.Slot = uint16(match.Value)
+			key.Slot = uint16(match.Value.Low)
 		case RegisterNeighborIP, FieldDestinationIP, FieldARPTargetIP:
-			key.IP, key.IsARP = entry.IP(match.Value), match.Field == FieldARPTargetIP
+			key.IP, key.IsARP = entry.IP(match.Value.Low), match.Field == FieldARPTargetIP
 		}
 	}
 	for _, action := range rule.Actions {

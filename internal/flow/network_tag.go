@@ -20,7 +20,7 @@ func matchTunneledMAC(network, mac uint64) []Match {
 }
 
 func expandTaggedMAC(network, taggedMAC, value uint64) Rule {
-	slot, mac := value>>48, value&FieldEthDestination.FullMask()
+	slot, mac := value>>48, value&FieldEthDestination.FullMask().Low
 	return Rule{TableLocalSwitch, priorityOverride, matchTunneledMAC(network, taggedMAC), []Action{
 		SetField{FieldEthDestination, mac}, SetField{RegisterSlot, slot}, SetField{RegisterReceiving, 1}, Resubmit{TablePortContext},
 	}}

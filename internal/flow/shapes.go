@@ -8,7 +8,8 @@ import (
 
 // shape is a flow without its operands. A Key is the shape in the top 8 bits of
 // its first word, a scope (a slot, network, router, group or tenant) in the
-// rest of that word, and the other match operands in the second word.
+// rest of that word, and the other match operands in the second word. A wide
+// shape has an IPv6 address in the other two words.
 type shape uint8
 
 const (
@@ -85,7 +86,18 @@ const (
 	shapePortAnnouncement
 	shapeGatewayPort
 	shapePortARPInput
+
+	// The shapes from here on exist only with entry.OptionPackedFlags. Their matches may have aliases, in any order.
+	shapeOptionStatic
 )
+
+// The wide shapes. Those from wideShapeLimit on are in unpacked_flags.go.
+const (
+	shapeIPv6Neighbor shape = firstWideShape + iota
+	shapeIPv6Route
+)
+
+const firstWideShape, wideShapeLimit shape = 160, 232
 
 const shapeShift = 56
 
@@ -96,7 +108,19 @@ const entryKeyMask = 1<<60 - 1
 const providerMemberBit = 1 << 48
 
 func newFlow(kind shape, scope, operands, value uint64) Flow {
-	return Flow{Key{uint64(kind)<<shapeShift | scope, operands}, value}
+	return Flow{Key: Key{uint64(kind)<<shapeShift | scope, operands}, Value: value}
+}
+
+// appendFlow appends the result of newFlow without copying it, which halves the time for the most frequent shapes.
+func appendFlow(flows []Flow, kind shape, scope, operands, value uint64) []Flow {
+	flows = append(flows, Flow{})
+	appended := &flows[len(flows)-1]
+	appended.Key[0], appended.Key[1], appended.Value = uint64(kind)<<shapeShift|scope, operands, value
+	return flows
+}
+
+func newWideFlow(kind shape, scope, operands uint64, address entry.IPv6, value uint64, wideValue entry.IPv6) Flow {
+	return Flow{Key{uint64(kind)<<shapeShift | scope, operands, address.High, address.Low}, value, Bits(wideValue)}
 }
 
 // packWords joins two 32-bit operands.
@@ -150,19 +174,23 @@ func NewLocalMAC(port entry.PortMAC) Flow {
 	return newFlow(shapeLocalMAC, uint64(port.Network), uint64(port.MAC), uint64(port.Slot))
 }
 
-// NewRemoteMAC switches a MAC of network to a tunnel.
-func NewRemoteMAC(network uint32, location entry.MACLocation) Flow {
-	return newFlow(shapeRemoteMAC, uint64(network), uint64(location.MAC), location.Encode().Value)
+// AppendRemoteMAC appends the flow that switches a MAC of network to a tunnel.
+func AppendRemoteMAC(flows []Flow, network uint32, location entry.MACLocation) []Flow {
+	return appendFlow(flows, shapeRemoteMAC, uint64(network), uint64(location.MAC), location.Encode().Value)
 }
 
 // NewNeighbor resolves an IP of network, for the ARP responder, for routing and for the lookup of owners.
 func NewNeighbor(network uint32, neighbor entry.Neighbor) Flow {
-	return newFlow(shapeNeighbor, uint64(network), entry.Neighbor{IP: neighbor.IP, Role: neighbor.Role}.Encode().Key&entryKeyMask, neighbor.Encode().Value)
+	return appendResolution(make([]Flow, 0, 1), network, neighbor)[0]
+}
+
+func appendResolution(flows []Flow, network uint32, neighbor entry.Neighbor) []Flow {
+	return appendFlow(flows, shapeNeighbor, uint64(network), entry.Neighbor{IP: neighbor.IP, Role: neighbor.Role}.Encode().Key&entryKeyMask, neighbor.Encode().Value)
 }
 
 // GetNeighbor is the inverse of NewNeighbor.
 func (f Flow) GetNeighbor() (network uint32, neighbor entry.Neighbor, found bool) {
-	return uint32(f.Key[0]), entry.Entry{Key: f.Key[1], Value: f.Value}.Neighbor(), shape(f.Key[0]>>shapeShift) == shapeNeighbor
+	return uint32(f.Key[0]), entry.Entry{Key: f.Key[1], Value: f.Value}.Neighbor(), f.Key.getShape() == shapeNeighbor
 }
 
 // NewRouterInput passes packets for an interface's MAC to router.
@@ -195,13 +223,13 @@ func NewRule(group uint32, rule entry.Rule) Flow {
 	return newFlow(shapeRule, packWords(uint32(encoded.Value), group), encoded.Key, uint64(remoteGroup))
 }
 
-// NewMember is the first clause of group's conjunction, in egress or in ingress rules.
-func NewMember(group uint32, egress bool, member entry.Member) Flow {
+// AppendMember appends the first clause of group's conjunction, in egress or in ingress rules.
+func AppendMember(flows []Flow, group uint32, egress bool, member entry.Member) []Flow {
 	operands := packWords(uint32(getRuleTable(egress)), uint32(member.IP))
 	if member.IsInProvider {
 		operands |= providerMemberBit
 	}
-	return newFlow(shapeMember, member.Encode().Value, operands, uint64(group))
+	return appendFlow(flows, shapeMember, member.Encode().Value, operands, uint64(group))
 }
 
 // NewConjunction admits connections that satisfy both clauses of group's conjunction.
@@ -228,8 +256,20 @@ func getRemoteField(table Table) Field {
 // caller must not modify the result's slices. Flow{Key: key} expands to the
 // table, priority and match of key.
 func (f Flow) Expand() Rule {
+	kind := f.Key.getShape()
+	switch {
+	case packedShapes[kind] != 0:
+		return f.expandFlagShape(kind)
+	case kind >= shapeOptionStatic:
+		return f.expandShape(kind).normalize()
+	}
+	return f.expandShape(kind)
+}
+
+// expandShape returns the rule as its template states it.
+func (f Flow) expandShape(kind shape) Rule {
 	scope, operands, value := f.Key[0]&(1<<shapeShift-1), f.Key[1], f.Value
-	switch kind := shape(f.Key[0] >> shapeShift); kind {
+	switch kind {
 	case shapeStatic:
 		return staticRules[operands]
 	case shapePortInput:
@@ -304,11 +344,14 @@ func (f Flow) Expand() Rule {
 		return Rule{Table(operands), priorityConjunctionBase + uint16(index),
 			[]Match{matchExact(FieldConjunctionID, group)},
 			[]Action{Resubmit{TableCommit}}}
-	case shapeFeatureStatic:
+	case shapeFeatureStatic, shapeOptionStatic:
 		return features[scope].staticRules[operands]
 	default:
 		if expand := templates[kind]; expand != nil {
 			return expand(scope, operands, value)
+		}
+		if expand := wideTemplates[kind]; expand != nil {
+			return expand(scope, operands, Bits{f.Key[2], f.Key[3]}, value, f.WideValue)
 		}
 		rule, found := expandIsolation(kind, scope, operands, value)
 		if !found {
@@ -348,7 +391,7 @@ func expandRoute(router uint64, route entry.Route) Rule {
 func expandMember(table Table, group uint32, member entry.Member) Rule {
 	matches := []Match{matchValid, matchExact(getRemoteField(table), uint64(member.IP)), matchIPv4, matchExact(RegisterTenant, uint64(member.Tenant))}
 	if member.IsInProvider {
-		matches[len(matches)-1].Mask = 1<<outsideTenantShift - 1
+		matches[len(matches)-1].Mask = getLowMask(outsideTenantShift)
 	}
 	index, blockMask := splitGroupIndex(member.GroupIndex, member.HasVersion4Flows)
 	return Rule{table, priorityConjunctionBase + index, appendRuleContext(matches, blockMask), []Action{Conjunction{group, 1, 2}}}

@@ -35,7 +35,7 @@ var staticRules = []Rule{
 	{Table: TableClassify},
 
 	// A match on ip or arp ignores a VLAN tag.
-	{TablePortSecurity, priorityOverride, []Match{{FieldVLAN, VLANPresent, VLANPresent}}, nil},
+	{TablePortSecurity, priorityOverride, []Match{matchMasked(FieldVLAN, VLANPresent, VLANPresent)}, nil},
 	{Table: TablePortSecurity},
 
 	{Table: TablePortContext},
@@ -115,20 +115,8 @@ func AppendStatic(flows []Flow) []Flow {
 	return flows
 }
 
-func matchExact(field Field, value uint64) Match { return Match{field, value, field.FullMask()} }
-
-func matchState(set, unset uint64) Match { return Match{FieldConntrackState, set, set | unset} }
-
-// appendPrefix appends a match on the first length bits of field, unless length is 0.
-func appendPrefix(matches []Match, field Field, value uint64, length uint8) []Match {
-	if length == 0 {
-		return matches
-	}
-	return append(matches, Match{field, value, field.FullMask() &^ (field.FullMask() >> length)})
-}
-
 // IsStatic reports whether the flow has no operands from any entry.
 func (f Flow) IsStatic() bool {
-	kind := shape(f.Key[0] >> shapeShift)
-	return kind == shapeStatic || kind == shapeIsolation || kind == shapeFeatureStatic
+	kind := f.Key.getShape()
+	return kind == shapeStatic || kind == shapeIsolation || kind == shapeFeatureStatic || kind == shapeOptionStatic
 }

@@ -112,19 +112,24 @@ const (
 	RegisterOwner = FieldRegister8
 	// RegisterMark is the ct_mark that the connection must have: the current owners of its source and destination.
 	RegisterMark = FieldRegister9
-	// RegisterPhase is the conntrack action that the packet has passed last for the current port.
-	RegisterPhase = FieldRegister10
+	// registerFlags holds the five subfields below. Its bits 28 to 31 are free.
+	registerFlags = FieldRegister10
 	// RegisterLookup is 0 unless TableNeighbors runs as a subroutine.
 	RegisterLookup = FieldRegister11
+	// RegisterNeighborIPv6 is RegisterNeighborIP for an IPv6 packet. It needs entry.OptionPackedFlags.
+	RegisterNeighborIPv6 = FieldWideRegister3
+
+	// RegisterPhase is the conntrack action that the packet has passed last for the current port.
+	RegisterPhase = fieldPhase
 	// RegisterRequest is the Request of a packet for the agent.
-	RegisterRequest = FieldRegister12
+	RegisterRequest = fieldRequest
 	// RegisterDestination says whether a packet in a router is for that router, once that has been looked up.
 	// After routing it says which hypervisors of a migrating port have got their copies.
-	RegisterDestination = FieldRegister13
+	RegisterDestination = fieldDestination
 	// RegisterOrigin is 0 unless the packet has entered without passing port security or a tunnel.
-	RegisterOrigin = FieldRegister14
+	RegisterOrigin = fieldOrigin
 	// RegisterDelivering is 1 once the packet is about to leave through a port with address pairs.
-	RegisterDelivering = FieldRegister15
+	RegisterDelivering = fieldDelivering
 )
 
 // Values of RegisterLookup.

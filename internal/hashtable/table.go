@@ -15,7 +15,7 @@ import (
 
 // Key is the set of key types. The zero key marks an empty slot and cannot be stored.
 type Key interface {
-	~[1]uint64 | ~[2]uint64 | ~[3]uint64
+	~[1]uint64 | ~[2]uint64 | ~[3]uint64 | ~[4]uint64
 }
 
 type slot[K Key, V any] struct {

@@ -26,7 +26,7 @@ var indexPool = sync.Pool{New: func() any { return new(indexTable) }}
 
 // Diff appends to batch the writes that turn the table of a view into the table
 // of that view without removed and with added. A changed entry is in both
-// lists, and neither list has a partition and key twice.
+// lists, and neither list has a partition and key twice. Neither has a record that NeedsCompile.
 //
 // The difference is exact: a flow that both lists produce is not written, and a
 // flow whose actions change is one put. Diff allocates only to grow the batch.
@@ -58,7 +58,7 @@ func (p *Pipeline) Diff(removed, added []entry.Record, batch *vswitch.Batch) {
 			switch index, found := findKey(puts, previous.Key, indexes); {
 			case !found:
 				batch.Deletes = append(batch.Deletes, previous.Key)
-			case puts[index].Value == previous.Value:
+			case puts[index].Value == previous.Value && puts[index].WideValue == previous.WideValue:
 				puts[index].Value, anyUnchanged = unchangedValue, true
 			}
 		}
@@ -82,6 +82,10 @@ func findKey(flows []flow.Flow, key flow.Key, indexes *indexTable) (index int, f
 	if indexes != nil {
 		return indexes.Get(key)
 	}
-	index = slices.IndexFunc(flows, func(f flow.Flow) bool { return f.Key == key })
-	return index, index >= 0
+	for index := range flows {
+		if flows[index].Key[1] == key[1] && flows[index].Key == key {
+			return index, true
+		}
+	}
+	return 0, false
 }

@@ -3,6 +3,7 @@ package pipeline_test
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -52,4 +53,22 @@ func TestEntriesAndFlowsOfReleasedFeatureVersionsAreUnchanged(t *testing.T) {
 		requireGoldenFile(t, fmt.Sprintf("entries-%d.golden", featureVersion), lines)
 		requireGoldenFile(t, fmt.Sprintf("table-%d.golden", featureVersion), flow.FormatTable(pipeline.New().Compile(slices.Values(records))))
 	}
+}
+
+func TestPackedFlagsChangeNoEntryAndOnlyTheFlowsThatUseThem(t *testing.T) {
+	before, after := computeGoldenView(t, intent.FeatureVersion4), computeGoldenView(t, intent.FeatureVersion5)
+	require.Empty(t, subtractSet(before, after))
+	unpacked := pipeline.New().Compile(slices.Values(before))
+	packed := pipeline.New().Compile(slices.Values(append(before, entry.Record{Entry: entry.OptionPackedFlags.Encode()})))
+	usesFreedRegister := regexp.MustCompile(`(?i)reg1[2-5]`)
+	for _, removed := range subtractSet(unpacked, packed) {
+		require.Regexp(t, `(?i)reg1[02-5]`, removed.String())
+		require.NotContains(t, flow.FormatTable(packed), removed.String(), "a flow is rewritten without a change")
+	}
+	optionFlows := flow.AppendOptionStatic(nil, entry.OptionPackedFlags)
+	for _, current := range subtractSet(packed, optionFlows) {
+		require.NotRegexp(t, usesFreedRegister, current.String())
+	}
+	require.Len(t, packed, len(unpacked)+len(optionFlows))
+	t.Logf("%d of %d flows change", len(subtractSet(unpacked, packed)), len(unpacked))
 }

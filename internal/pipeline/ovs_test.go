@@ -102,10 +102,14 @@ func TestPacketsOnOpenVSwitch(t *testing.T) {
 
 func TestTextEqualsDumpFlows(t *testing.T) {
 	hypervisor := startOVSHypervisor(t, 0)
-	flows := vswitchtest.NewSampleTable()
-	hypervisor.replaceFlows(t, flows)
-	var dumped []string
-	for line := range strings.Lines(hypervisor.MustRun(t, "ovs-ofctl -O OpenFlow14 --no-stats --no-names dump-flows br-int")) {
+	for _, flows := range vswitchtest.ListSampleTables() {
+		hypervisor.replaceFlows(t, flows)
+		require.Equal(t, flow.FormatTable(flows), hypervisor.dumpFlows(t))
+	}
+}
+
+func (h *ovsHypervisor) dumpFlows(t *testing.T) (dumped []string) {
+	for line := range strings.Lines(h.MustRun(t, "ovs-ofctl -O OpenFlow14 --no-stats --no-names dump-flows br-int")) {
 		line = strings.TrimSpace(line)
 		if !strings.HasPrefix(line, "table=") {
 			line = "table=0, " + line
@@ -113,5 +117,5 @@ func TestTextEqualsDumpFlows(t *testing.T) {
 		dumped = append(dumped, line)
 	}
 	slices.Sort(dumped)
-	require.Equal(t, flow.FormatTable(flows), dumped)
+	return dumped
 }

@@ -324,7 +324,7 @@ func testUndeliverableFrames(f *fabric) {
 	f.installTable(0, append(slices.DeleteFunc(intent.compileTable(0), func(current flow.Flow) bool {
 		rule := current.Expand()
 		return rule.Table == flow.TableRouterInput && len(rule.Matches) > 0
-	}), flow.NewRemoteMAC(1, entry.MACLocation{MAC: packet.DestinationMAC, TunnelIP: getTunnelIP(1)})))
+	}), flow.AppendRemoteMAC(nil, 1, entry.MACLocation{MAC: packet.DestinationMAC, TunnelIP: getTunnelIP(1)})[0]))
 	f.requireDropped(source, packet, moved, flow.TableLocalSwitch)
 }
 

@@ -1,8 +1,8 @@
 // Package pipeline turns entries into flows, from scratch and incrementally. It
 // performs no I/O.
 //
-// An entry's flows depend only on the entry, its partition and the bindings,
-// and no two entries of one view share a flow key. The pipeline therefore keeps
+// An entry's flows depend only on the entry, its partition, the bindings and the
+// view's entry.PipelineOptions, and no two entries of one view share a flow key. The pipeline therefore keeps
 // no state per flow. It knows no feature version either: the views of each
 // version have other entries. An entry.Host replaces a few static flows.
 package pipeline
@@ -18,9 +18,10 @@ import (
 )
 
 // Pipeline compiles the entries of one hypervisor. Its methods, except
-// SetBindings, are safe for concurrent use.
+// the setters, Compile and AppendTable, are safe for concurrent use.
 type Pipeline struct {
 	bindings vswitch.Bindings
+	revision *flow.Revision
 }
 
 // New returns a pipeline in which each port's OpenFlow number is its slot.
@@ -29,6 +30,12 @@ func New() *Pipeline { return &Pipeline{} }
 // SetBindings replaces the bindings, which the caller must not modify
 // afterwards. A table built with other bindings needs Compile before the next Diff.
 func (p *Pipeline) SetBindings(bindings vswitch.Bindings) { p.bindings = bindings }
+
+// SetOptions makes the other methods compile the records of a view with options. Compile calls it.
+func (p *Pipeline) SetOptions(options entry.PipelineOptions) { p.revision = flow.GetRevision(options) }
+
+// NeedsCompile reports whether adding or removing record changes the flows of other records, which Diff does not see.
+func NeedsCompile(record entry.Record) bool { return record.Kind() == entry.KindPipelineOptions }
 
 // compileBuffers spares Compile the garbage of growing a slice of unknown final length.
 var compileBuffers = sync.Pool{New: func() any { return new([]flow.Flow) }}
@@ -43,16 +50,22 @@ func (p *Pipeline) Compile(records iter.Seq[entry.Record]) []flow.Flow {
 
 // AppendTable appends the result of Compile to flows.
 func (p *Pipeline) AppendTable(flows []flow.Flow, records iter.Seq[entry.Record]) []flow.Flow {
+	start, hasHost := len(flows), false
 	flows = flow.AppendCommonStatic(flows)
-	hasHost := false
+	p.SetOptions(0)
 	for record := range records {
-		flows = p.AppendFlows(flows, record)
-		hasHost = hasHost || isHost(record)
+		flows = p.appendUnconverted(flows, record)
+		switch record.Kind() {
+		case entry.KindHost:
+			hasHost = true
+		case entry.KindPipelineOptions:
+			p.SetOptions(record.PipelineOptions())
+		}
 	}
 	if !hasHost {
 		flows = flow.AppendReplacedStatic(flows)
 	}
-	return flows
+	return p.revision.Convert(flows, start)
 }
 
 func isHost(record entry.Record) bool { return record.Kind() == entry.KindHost }
@@ -63,11 +76,16 @@ const maxFlowsPerRecord = 8
 // AppendFlows appends the flows of one record. It is the only mapping from
 // entries to flows. An entry of an unknown kind has none.
 func (p *Pipeline) AppendFlows(flows []flow.Flow, record entry.Record) []flow.Flow {
+	return p.revision.Convert(p.appendUnconverted(flows, record), len(flows))
+}
+
+// appendUnconverted is AppendFlows without the options.
+func (p *Pipeline) appendUnconverted(flows []flow.Flow, record entry.Record) []flow.Flow {
 	number := record.Partition.Number()
 	egress := record.Partition.Kind() == entry.PartitionDestinations
 	switch record.Kind() {
 	case entry.KindMACLocation:
-		return append(flows, flow.NewRemoteMAC(number, record.MACLocation()))
+		return flow.AppendRemoteMAC(flows, number, record.MACLocation())
 	case entry.KindNeighbor:
 		return flow.AppendNeighbor(flows, number, record.Neighbor())
 	case entry.KindRouterInterface:
@@ -80,7 +98,7 @@ func (p *Pipeline) AppendFlows(flows []flow.Flow, record entry.Record) []flow.Fl
 	case entry.KindConjunction:
 		return append(flows, flow.NewConjunction(number, egress, record.Conjunction()))
 	case entry.KindMember:
-		return append(flows, flow.NewMember(number, egress, record.Member()))
+		return flow.AppendMember(flows, number, egress, record.Member())
 	case entry.KindPortName:
 		return p.appendBindingFlows(flows, record.PortName())
 	case entry.KindPortNetwork:
@@ -93,6 +111,8 @@ func (p *Pipeline) AppendFlows(flows []flow.Flow, record entry.Record) []flow.Fl
 		return append(flows, flow.NewPortGroup(record.PortGroup()))
 	case entry.KindHost:
 		return flow.AppendHost(flows, record.Host())
+	case entry.KindPipelineOptions:
+		return flow.AppendOptionStatic(flows, record.PipelineOptions())
 	case entry.KindTunnelPeers:
 		return append(flows, flow.NewTunnelPeers(record.TunnelPeers()))
 	case entry.KindPortZone:

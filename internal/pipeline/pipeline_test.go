@@ -59,7 +59,7 @@ func TestDiffWritesNetDifference(t *testing.T) {
 		},
 		"another group takes the index": {
 			newRecords(entry.PartitionSources, 1, member), newRecords(entry.PartitionSources, 2, member),
-			vswitch.Batch{Puts: []flow.Flow{flow.NewMember(2, false, member)}},
+			vswitch.Batch{Puts: flow.AppendMember(nil, 2, false, member)},
 		},
 		"changed entry keeps one of its flows": {
 			newRecords(entry.PartitionLocalPorts, 1, source), newRecords(entry.PartitionLocalPorts, 1, changedSource),

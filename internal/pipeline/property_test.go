@@ -29,7 +29,7 @@ func generateViews(t *testing.T, seed uint64) map[string][][]entry.Record {
 	generator, state := intenttest.NewGeneratorAt(seed, intent.FeatureVersion1), intent.NewStateAt(intent.FeatureVersion1)
 	views := map[string][][]entry.Record{}
 	for index := range historyLength {
-		if version := map[int]uint32{historyLength / 4: intent.FeatureVersion2, historyLength / 3: intent.FeatureVersion3, historyLength / 2: intent.FeatureVersion4}[index]; version != 0 {
+		if version := map[int]uint32{historyLength / 4: intent.FeatureVersion2, historyLength / 3: intent.FeatureVersion3, historyLength / 2: intent.FeatureVersion4, historyLength * 3 / 4: intent.FeatureVersion5}[index]; version != 0 {
 			state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(version))
 		}
 		require.Nil(t, intenttest.Apply(state, generator.GenerateValidRequest()).Result.Error)
@@ -76,10 +76,14 @@ func newFollower(t *testing.T, bindings vswitch.Bindings) *follower {
 
 func (f *follower) moveToView(t *testing.T, records []entry.Record) {
 	previous, _ := f.device.CopyFlows()
-	expected := f.compiler.Compile(slices.Values(records))
+	removed, added := subtractSet(f.records, records), subtractSet(records, f.records)
 	var batch vswitch.Batch
-	f.compiler.Diff(subtractSet(f.records, records), subtractSet(records, f.records), &batch)
+	f.compiler.Diff(removed, added, &batch)
+	expected := f.compiler.Compile(slices.Values(records))
 	f.records = records
+	if slices.ContainsFunc(slices.Concat(removed, added), pipeline.NeedsCompile) {
+		batch = vswitch.Batch{Puts: subtractSet(expected, previous), Deletes: subtractSet(getKeys(previous), getKeys(expected))}
+	}
 
 	require.ElementsMatch(t, subtractSet(expected, previous), batch.Puts)
 	require.ElementsMatch(t, subtractSet(getKeys(previous), getKeys(expected)), batch.Deletes)
@@ -143,7 +147,8 @@ func TestKeyIdentifiesMatch(t *testing.T) {
 			for _, record := range records {
 				kinds[record.Kind()] = true
 			}
-			for _, current := range pipeline.New().Compile(slices.Values(records)) {
+			withoutOptions := slices.DeleteFunc(slices.Clone(records), pipeline.NeedsCompile)
+			for _, current := range slices.Concat(pipeline.New().Compile(slices.Values(records)), pipeline.New().Compile(slices.Values(withoutOptions))) {
 				if seen[current] {
 					continue
 				}

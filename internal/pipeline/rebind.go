@@ -11,22 +11,22 @@ import (
 
 // DiffBindings appends to batch exactly the writes that turn the table of records into their table with bindings.
 func (p *Pipeline) DiffBindings(records iter.Seq[entry.Record], bindings vswitch.Bindings, batch *vswitch.Batch) {
-	next := Pipeline{bindings: bindings}
+	next := Pipeline{bindings: bindings, revision: p.revision}
 	var before, after, added []flow.Flow
 	// A key passes from one record to another if a port takes over the number of another's interface.
-	removed := map[flow.Key]uint64{}
+	removed := map[flow.Key]flow.Flow{}
 	for record := range records {
 		before, after = p.AppendFlows(before[:0], record), next.AppendFlows(after[:0], record)
 		if slices.Equal(before, after) {
 			continue
 		}
 		for _, previous := range before {
-			removed[previous.Key] = previous.Value
+			removed[previous.Key] = previous
 		}
 		added = append(added, after...)
 	}
 	for _, put := range added {
-		if value, found := removed[put.Key]; !found || value != put.Value {
+		if removed[put.Key] != put {
 			batch.Puts = append(batch.Puts, put)
 		}
 		delete(removed, put.Key)

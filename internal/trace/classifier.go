@@ -2,9 +2,10 @@ package trace
 
 import (
 	"cmp"
-	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
@@ -12,37 +13,45 @@ import (
 // probes a hash table once for each distinct mask of an OpenFlow table.
 type classifier struct {
 	flows []flow.Flow
-	masks map[flow.Table][]fieldValues
-	seed  maphash.Seed
+	// masks has the matches of one flow for each distinct mask.
+	masks map[flow.Table][][]flow.Match
+	seed  uint64
 	// heads and next chain the flows of equal hash. Both hold an index in flows
 	// plus 1, and 0 ends a chain.
 	heads map[uint64]int32
 	next  []int32
 }
 
-type bucket struct {
-	table        flow.Table
-	mask, values fieldValues
+// hashMasked hashes table, and the fields of mask with the masked bits of their values.
+func (c *classifier) hashMasked(table flow.Table, mask []flow.Match, values *flow.Values) uint64 {
+	hash := c.seed + uint64(table)
+	for _, match := range mask {
+		value := values[match.Field].And(match.Mask)
+		hash = entry.MixBits(entry.MixBits(entry.MixBits(hash^match.Mask.Low^match.Mask.High<<8^uint64(match.Field)<<56)^value.High) ^ value.Low)
+	}
+	return hash
 }
+
+func hasEqualMask(a, b flow.Match) bool { return a.Field == b.Field && a.Mask == b.Mask }
 
 func newClassifier(flows []flow.Flow) *classifier {
 	c := &classifier{
 		flows: slices.Clone(flows),
-		masks: map[flow.Table][]fieldValues{},
-		seed:  maphash.MakeSeed(),
+		masks: map[flow.Table][][]flow.Match{},
+		seed:  rand.Uint64(),
 		heads: make(map[uint64]int32, len(flows)),
 		next:  make([]int32, len(flows)),
 	}
+	var values flow.Values
 	for index, current := range flows {
 		rule := current.Expand()
-		key := bucket{table: rule.Table}
 		for _, match := range rule.Matches {
-			key.mask[match.Field], key.values[match.Field] = match.Mask, match.Value
+			values[match.Field] = match.Value
 		}
-		if !slices.Contains(c.masks[rule.Table], key.mask) {
-			c.masks[rule.Table] = append(c.masks[rule.Table], key.mask)
+		if !slices.ContainsFunc(c.masks[rule.Table], func(mask []flow.Match) bool { return slices.EqualFunc(mask, rule.Matches, hasEqualMask) }) {
+			c.masks[rule.Table] = append(c.masks[rule.Table], rule.Matches)
 		}
-		hash := maphash.Comparable(c.seed, key)
+		hash := c.hashMasked(rule.Table, rule.Matches, &values)
 		c.next[index], c.heads[hash] = c.heads[hash], int32(index+1)
 	}
 	return c
@@ -63,15 +72,11 @@ func (c candidate) getConjunction() (flow.Conjunction, bool) {
 }
 
 // findCandidates returns the flows of table that fields match, by descending priority.
-func (c *classifier) findCandidates(table flow.Table, fields *fieldValues) []candidate {
+func (c *classifier) findCandidates(table flow.Table, fields *flow.Values) []candidate {
 	var candidates []candidate
-	isMismatch := func(match flow.Match) bool { return fields[match.Field]&match.Mask != match.Value }
+	isMismatch := func(match flow.Match) bool { return fields[match.Field].And(match.Mask) != match.Value }
 	for _, mask := range c.masks[table] {
-		key := bucket{table: table, mask: mask}
-		for field := range mask {
-			key.values[field] = fields[field] & mask[field]
-		}
-		for link := c.heads[maphash.Comparable(c.seed, key)]; link != 0; link = c.next[link-1] {
+		for link := c.heads[c.hashMasked(table, mask, fields)]; link != 0; link = c.next[link-1] {
 			if rule := c.flows[link-1].Expand(); rule.Table == table && !slices.ContainsFunc(rule.Matches, isMismatch) {
 				candidates = append(candidates, candidate{c.flows[link-1], rule})
 			}
@@ -88,7 +93,7 @@ func (c *classifier) findCandidates(table flow.Table, fields *fieldValues) []can
 //
 // As in Open vSwitch, a conjunction holds when all of its clauses match at one
 // priority, above every ordinary match. The lookup is then repeated with conj_id set.
-func (c *classifier) findMatch(table flow.Table, fields *fieldValues) (match candidate, clauses []flow.Flow, found bool) {
+func (c *classifier) findMatch(table flow.Table, fields *flow.Values) (match candidate, clauses []flow.Flow, found bool) {
 	candidates := c.findCandidates(table, fields)
 	best, found := findOrdinary(candidates)
 	for _, first := range candidates {
@@ -98,7 +103,7 @@ func (c *classifier) findMatch(table flow.Table, fields *fieldValues) (match can
 		if conjunction, _ := first.getConjunction(); conjunction.Clause == 1 {
 			if clauses := findClauses(candidates, first.rule.Priority, conjunction); clauses != nil {
 				withID := *fields
-				withID[flow.FieldConjunctionID] = uint64(conjunction.ID)
+				withID[flow.FieldConjunctionID].Low = uint64(conjunction.ID)
 				if match, found := findOrdinary(c.findCandidates(table, &withID)); found {
 					return match, clauses, true
 				}

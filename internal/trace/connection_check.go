@@ -21,9 +21,9 @@ func (s *Switch) CheckConnection(slot uint16, original Tuple, mark uint32, isInb
 	defer s.ClearConnections()
 	packet := NewIPPacket(0, 0, original)
 	e := execution{Switch: s, fields: packet.parseFields(), packet: packet}
-	e.fields[flow.RegisterSlot] = uint64(slot)
+	e.fields[flow.RegisterSlot].Low = uint64(slot)
 	if isInbound {
-		e.fields[flow.RegisterReceiving] = 1
+		e.fields[flow.RegisterReceiving].Low = 1
 	}
 	e.executeTables(flow.TablePortContext, false)
 	for _, step := range e.result.Steps {

@@ -10,6 +10,7 @@ type connectionKey struct {
 type connection struct {
 	hasReply bool
 	mark     uint64
+	label    flow.Bits
 }
 
 // conntrack has the committed connections. It models neither timeouts nor TCP
@@ -52,7 +53,7 @@ func (c conntrack) trackPacket(zone uint16, packet Packet) (state uint64, origin
 	case isError:
 		state |= flow.StateRelated
 	case reply || c[key].hasReply:
-		c[key] = connection{true, c[key].mark}
+		c[key] = connection{true, c[key].mark, c[key].label}
 		state |= flow.StateEstablished
 	default:
 		state |= flow.StateNew
@@ -60,14 +61,14 @@ func (c conntrack) trackPacket(zone uint16, packet Packet) (state uint64, origin
 	return state, key.original
 }
 
-// commitPacket gives the connection of a valid packet mark. With force, a reply starts a new connection.
-func (c conntrack) commitPacket(zone uint16, packet Packet, mark uint64, force bool) {
+// commitPacket gives the connection of a valid packet mark and label. With force, a reply starts a new connection.
+func (c conntrack) commitPacket(zone uint16, packet Packet, mark uint64, label flow.Bits, force bool) {
 	state, original := c.trackPacket(zone, packet)
 	if force && state&flow.StateReply != 0 {
 		delete(c, connectionKey{zone, original})
 		state, original = c.trackPacket(zone, packet)
 	}
 	if key := (connectionKey{zone, original}); state&flow.StateInvalid == 0 {
-		c[key] = connection{c[key].hasReply, mark}
+		c[key] = connection{c[key].hasReply, mark, label}
 	}
 }

@@ -8,8 +8,8 @@ const maxLookups = 4096
 // execution is one packet in one switch.
 type execution struct {
 	*Switch
-	fields      fieldValues
-	stack       []uint64
+	fields      flow.Values
+	stack       []flow.Bits
 	lookupCount int
 	// packet has the headers from before the current flow.
 	packet Packet
@@ -39,38 +39,43 @@ func (e *execution) executeActions(actions []flow.Action) (next flow.Table, cont
 	for index, action := range actions {
 		switch action := action.(type) {
 		case flow.SetField:
-			fields[action.Field] = action.Value
+			fields.Set(action.Field, flow.Bits{Low: action.Value})
+		case flow.SetWideField:
+			fields.Set(action.Field, action.Value)
 		case flow.Move:
-			fields[action.Destination] = fields[action.Source]
+			fields.Set(action.Destination, fields.Get(action.Source))
 		case flow.MoveBits:
-			mask := (uint64(1)<<action.BitCount - 1) << action.Offset
-			fields[action.Destination] = fields[action.Destination]&^mask | fields[action.Source]<<action.Offset&mask
+			fields.SetBits(action.Destination, int(action.Offset), int(action.BitCount), fields.Get(action.Source))
 		case flow.Push:
-			e.stack = append(e.stack, fields[action.Field])
+			e.stack = append(e.stack, fields.Get(action.Field))
 		case flow.Pop:
-			fields[action.Field], e.stack = e.stack[len(e.stack)-1], e.stack[:len(e.stack)-1]
+			fields.Set(action.Field, e.stack[len(e.stack)-1])
+			e.stack = e.stack[:len(e.stack)-1]
 		case flow.DecrementTTL:
-			if fields[flow.FieldTTL] <= 1 {
+			if fields[flow.FieldTTL].Low <= 1 {
 				return 0, false
 			}
-			fields[flow.FieldTTL]--
+			fields[flow.FieldTTL].Low--
 		case flow.Untrack:
 			e.setConntrackFields(0, 0, Tuple{})
 		case flow.PushVLAN:
-			fields[flow.FieldVLAN] = flow.VLANPresent
+			fields[flow.FieldVLAN].Low = flow.VLANPresent
 		case flow.PopVLAN:
-			fields[flow.FieldVLAN] = 0
+			fields[flow.FieldVLAN].Low = 0
 		case flow.Output:
 			e.recordOutput(action.Port)
 		case flow.Commit:
-			e.connections.commitPacket(uint16(fields[action.Zone]), e.packet, fields[flow.FieldConntrackMark], false)
+			e.connections.commitPacket(uint16(fields[action.Zone].Low), e.packet, fields[flow.FieldConntrackMark].Low, fields[flow.FieldConntrackLabel], false)
 			e.setConntrackFields(0, 0, Tuple{})
 		case flow.CommitMark:
-			e.connections.commitPacket(uint16(fields[action.Zone]), e.packet, fields[action.Mark], action.Force)
-			e.trackPacket(uint16(fields[action.Zone]))
+			if action.Label != 0 {
+				fields.SetBits(flow.FieldConntrackLabel, 0, action.Label.Width(), fields.Get(action.Label))
+			}
+			e.connections.commitPacket(uint16(fields[action.Zone].Low), e.packet, fields[action.Mark].Low, fields[flow.FieldConntrackLabel], action.Force)
+			e.trackPacket(uint16(fields[action.Zone].Low))
 			return action.Table, true
 		case flow.Track:
-			e.trackPacket(uint16(fields[action.Zone]))
+			e.trackPacket(uint16(fields[action.Zone].Low))
 			return action.Table, true
 		case flow.Resubmit:
 			if index == len(actions)-1 {
@@ -88,15 +93,16 @@ func (e *execution) trackPacket(zone uint16) {
 }
 
 func (e *execution) setConntrackFields(zone uint16, state uint64, original Tuple) {
-	e.fields[flow.FieldConntrackZone] = uint64(zone)
-	e.fields[flow.FieldConntrackState] = state
-	e.fields[flow.FieldConntrackMark] = e.connections[connectionKey{zone, original}].mark
-	e.fields[flow.FieldConntrackSourceIP] = uint64(original.SourceIP)
-	e.fields[flow.FieldConntrackDestinationIP] = uint64(original.DestinationIP)
-	e.fields[flow.FieldConntrackProtocol] = uint64(original.Protocol)
-	e.fields[flow.FieldConntrackDestinationPort] = uint64(original.DestinationPort)
-	e.fields[flow.FieldConntrackSourcePort] = uint64(original.SourcePort)
+	e.fields[flow.FieldConntrackZone].Low = uint64(zone)
+	e.fields[flow.FieldConntrackState].Low = state
+	e.fields[flow.FieldConntrackMark].Low = e.connections[connectionKey{zone, original}].mark
+	e.fields[flow.FieldConntrackLabel] = e.connections[connectionKey{zone, original}].label
+	e.fields[flow.FieldConntrackSourceIP].Low = uint64(original.SourceIP)
+	e.fields[flow.FieldConntrackDestinationIP].Low = uint64(original.DestinationIP)
+	e.fields[flow.FieldConntrackProtocol].Low = uint64(original.Protocol)
+	e.fields[flow.FieldConntrackDestinationPort].Low = uint64(original.DestinationPort)
+	e.fields[flow.FieldConntrackSourcePort].Low = uint64(original.SourcePort)
 	if original.Protocol == flow.ProtocolICMP {
-		e.fields[flow.FieldConntrackSourcePort] = flow.ICMPEchoRequest
+		e.fields[flow.FieldConntrackSourcePort].Low = flow.ICMPEchoRequest
 	}
 }

@@ -22,7 +22,7 @@ type Explainer struct {
 	getName NameFunc
 }
 
-// NewExplainer indexes the view from which compiler built the table. With a nil
+// NewExplainer indexes the view from which compiler last built a table. With a nil
 // getName, descriptions show numbers.
 func NewExplainer(compiler *pipeline.Pipeline, records iter.Seq[entry.Record], getName NameFunc) *Explainer {
 	explainer := &Explainer{map[flow.Key]entry.Record{}, getName}

@@ -106,55 +106,52 @@ func formatProtocol(protocol uint8) string {
 	return fmt.Sprintf("protocol %d", protocol)
 }
 
-// fieldValues holds one value, or one mask, for each field.
-type fieldValues [flow.FieldCount]uint64
-
 // parseFields returns the header fields of p. Pipeline fields are zero.
-func (p Packet) parseFields() fieldValues {
-	var fields fieldValues
-	fields[flow.FieldEthSource] = uint64(p.SourceMAC)
-	fields[flow.FieldEthDestination] = uint64(p.DestinationMAC)
-	fields[flow.FieldEthType] = uint64(p.EthType)
+func (p Packet) parseFields() flow.Values {
+	var fields flow.Values
+	fields[flow.FieldEthSource].Low = uint64(p.SourceMAC)
+	fields[flow.FieldEthDestination].Low = uint64(p.DestinationMAC)
+	fields[flow.FieldEthType].Low = uint64(p.EthType)
 	if p.HasVLAN {
-		fields[flow.FieldVLAN] = flow.VLANPresent | uint64(p.VLANID)
+		fields[flow.FieldVLAN].Low = flow.VLANPresent | uint64(p.VLANID)
 	}
 	switch p.EthType {
 	case flow.EthTypeIPv4:
-		fields[flow.FieldSourceIP] = uint64(p.SourceIP)
-		fields[flow.FieldDestinationIP] = uint64(p.DestinationIP)
-		fields[flow.FieldTTL] = uint64(p.TTL)
-		fields[flow.FieldProtocol] = uint64(p.Protocol)
-		fields[flow.FieldICMPType] = icmpTypes[p.ICMP]
-		fields[flow.FieldUDPDestination] = uint64(p.DestinationPort)
+		fields[flow.FieldSourceIP].Low = uint64(p.SourceIP)
+		fields[flow.FieldDestinationIP].Low = uint64(p.DestinationIP)
+		fields[flow.FieldTTL].Low = uint64(p.TTL)
+		fields[flow.FieldProtocol].Low = uint64(p.Protocol)
+		fields[flow.FieldICMPType].Low = icmpTypes[p.ICMP]
+		fields[flow.FieldUDPDestination].Low = uint64(p.DestinationPort)
 	case flow.EthTypeARP:
-		fields[flow.FieldARPOperation] = uint64(p.ARPOperation)
-		fields[flow.FieldARPSenderIP] = uint64(p.SourceIP)
-		fields[flow.FieldARPTargetIP] = uint64(p.DestinationIP)
-		fields[flow.FieldARPSenderMAC] = uint64(p.ARPSenderMAC)
-		fields[flow.FieldARPTargetMAC] = uint64(p.ARPTargetMAC)
+		fields[flow.FieldARPOperation].Low = uint64(p.ARPOperation)
+		fields[flow.FieldARPSenderIP].Low = uint64(p.SourceIP)
+		fields[flow.FieldARPTargetIP].Low = uint64(p.DestinationIP)
+		fields[flow.FieldARPSenderMAC].Low = uint64(p.ARPSenderMAC)
+		fields[flow.FieldARPTargetMAC].Low = uint64(p.ARPTargetMAC)
 	}
 	return fields
 }
 
 // applyFields returns p with the header fields of fields.
-func (p Packet) applyFields(fields *fieldValues) Packet {
-	p.SourceMAC = entry.MAC(fields[flow.FieldEthSource])
-	p.DestinationMAC = entry.MAC(fields[flow.FieldEthDestination])
-	p.HasVLAN, p.VLANID = fields[flow.FieldVLAN] != 0, uint16(fields[flow.FieldVLAN]&^flow.VLANPresent)
+func (p Packet) applyFields(fields *flow.Values) Packet {
+	p.SourceMAC = entry.MAC(fields[flow.FieldEthSource].Low)
+	p.DestinationMAC = entry.MAC(fields[flow.FieldEthDestination].Low)
+	p.HasVLAN, p.VLANID = fields[flow.FieldVLAN].Low != 0, uint16(fields[flow.FieldVLAN].Low&^flow.VLANPresent)
 	switch p.EthType {
 	case flow.EthTypeIPv4:
-		p.SourceIP = entry.IP(fields[flow.FieldSourceIP])
-		p.DestinationIP = entry.IP(fields[flow.FieldDestinationIP])
-		p.TTL = uint8(fields[flow.FieldTTL])
-		if fields[flow.FieldICMPType] == flow.ICMPEchoReply {
+		p.SourceIP = entry.IP(fields[flow.FieldSourceIP].Low)
+		p.DestinationIP = entry.IP(fields[flow.FieldDestinationIP].Low)
+		p.TTL = uint8(fields[flow.FieldTTL].Low)
+		if fields[flow.FieldICMPType].Low == flow.ICMPEchoReply {
 			p.ICMP = EchoReply
 		}
 	case flow.EthTypeARP:
-		p.ARPOperation = uint16(fields[flow.FieldARPOperation])
-		p.SourceIP = entry.IP(fields[flow.FieldARPSenderIP])
-		p.DestinationIP = entry.IP(fields[flow.FieldARPTargetIP])
-		p.ARPSenderMAC = entry.MAC(fields[flow.FieldARPSenderMAC])
-		p.ARPTargetMAC = entry.MAC(fields[flow.FieldARPTargetMAC])
+		p.ARPOperation = uint16(fields[flow.FieldARPOperation].Low)
+		p.SourceIP = entry.IP(fields[flow.FieldARPSenderIP].Low)
+		p.DestinationIP = entry.IP(fields[flow.FieldARPTargetIP].Low)
+		p.ARPSenderMAC = entry.MAC(fields[flow.FieldARPSenderMAC].Low)
+		p.ARPTargetMAC = entry.MAC(fields[flow.FieldARPTargetMAC].Low)
 	}
 	return p
 }

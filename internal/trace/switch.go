@@ -111,8 +111,8 @@ func (s *Switch) ReceiveFromTunnel(tunnel Tunnel, packet Packet) Result {
 
 func (s *Switch) processPacket(port uint32, tunnel Tunnel, packet Packet) Result {
 	e := execution{Switch: s, fields: packet.parseFields(), packet: packet}
-	e.fields[flow.FieldInPort], e.fields[flow.FieldTunnelID] = uint64(port), uint64(tunnel.VNI)
-	e.fields[flow.FieldTunnelSource], e.fields[flow.FieldTunnelDestination] = uint64(tunnel.SourceIP), uint64(tunnel.TunnelIP)
+	e.fields[flow.FieldInPort].Low, e.fields[flow.FieldTunnelID].Low = uint64(port), uint64(tunnel.VNI)
+	e.fields[flow.FieldTunnelSource].Low, e.fields[flow.FieldTunnelDestination].Low = uint64(tunnel.SourceIP), uint64(tunnel.TunnelIP)
 	e.executeTables(flow.TableClassify, false)
 	if e.result.Verdict == Dropped {
 		e.result.Packet = e.packet
@@ -123,23 +123,23 @@ func (s *Switch) processPacket(port uint32, tunnel Tunnel, packet Packet) Result
 // recordOutput keeps the last output, but a copy for the agent only if there is no other.
 func (e *execution) recordOutput(port uint32) {
 	fields, result := &e.fields, &e.result
-	switch inPort := uint32(fields[flow.FieldInPort]); port {
+	switch inPort := uint32(fields[flow.FieldInPort].Low); port {
 	case inPort:
 		return // OpenFlow ignores an output to the input port's own number.
 	case flow.PortIngress:
 		port = inPort
 	case flow.PortAgent:
 		if !e.resumeWithNeighbor() && result.Verdict == Dropped {
-			result.Verdict, result.Request, result.Packet = Requested, flow.Request(fields[flow.RegisterRequest]), e.packet
+			result.Verdict, result.Request, result.Packet = Requested, e.getRequest(), e.packet
 		}
 		return
 	}
 	result.Verdict, result.Port, result.Packet = Delivered, port, e.packet.applyFields(fields)
-	result.Network = uint32(fields[flow.RegisterNetwork])
+	result.Network = uint32(fields[flow.RegisterNetwork].Low)
 	switch {
 	case port == flow.PortTunnel:
 		result.Verdict = Tunneled
-		result.Tunnel = Tunnel{entry.IP(fields[flow.FieldTunnelSource]), entry.IP(fields[flow.FieldTunnelDestination]), uint32(fields[flow.FieldTunnelID])}
+		result.Tunnel = Tunnel{entry.IP(fields[flow.FieldTunnelSource].Low), entry.IP(fields[flow.FieldTunnelDestination].Low), uint32(fields[flow.FieldTunnelID].Low)}
 	case result.Packet.ARPOperation != e.packet.ARPOperation || result.Packet.ICMP != e.packet.ICMP:
 		result.Verdict = Answered
 	case port > flow.PortTunnel:
@@ -147,14 +147,19 @@ func (e *execution) recordOutput(port uint32) {
 	}
 }
 
+func (e *execution) getRequest() flow.Request {
+	return flow.Request(e.fields.Get(e.fields.FindRequestField()).Low)
+}
+
 // resumeWithNeighbor continues as the learned flow would, and reports whether ResolveNeighbor knew the MAC.
 func (e *execution) resumeWithNeighbor() bool {
-	if e.ResolveNeighbor == nil || flow.Request(e.fields[flow.RegisterRequest]) != flow.RequestResolve {
+	if e.ResolveNeighbor == nil || e.getRequest() != flow.RequestResolve {
 		return false
 	}
-	mac := e.ResolveNeighbor(uint32(e.fields[flow.RegisterNetwork]), entry.IP(e.fields[flow.RegisterNeighborIP]))
+	mac := e.ResolveNeighbor(uint32(e.fields[flow.RegisterNetwork].Low), entry.IP(e.fields[flow.RegisterNeighborIP].Low))
 	if mac != 0 {
-		e.fields[flow.FieldEthDestination], e.fields[flow.RegisterRequest] = uint64(mac), 0
+		e.fields[flow.FieldEthDestination].Low = uint64(mac)
+		e.fields.Set(e.fields.FindRequestField(), flow.Bits{})
 		e.executeTables(flow.TableResolved, false)
 	}
 	return mac != 0

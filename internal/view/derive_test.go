@@ -50,6 +50,11 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(intent.FeatureVersion3)).Changes, &update)
 				case 32*seed + 100:
 					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(intent.FeatureVersion4)).Changes, &update)
+				case 12*seed + 401:
+					if state.Snapshot().GetFeatureVersion() != intent.FeatureVersion4 {
+						continue
+					}
+					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(intent.FeatureVersion5)).Changes, &update)
 				case 599:
 					view.DeriveUpdate(intenttest.Apply(state, intenttest.NewAliasRequest()).Changes, &update)
 				default:

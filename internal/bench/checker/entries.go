@@ -10,13 +10,27 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 )
 
-var compiler = pipeline.New()
+// getOptions returns the entry.PipelineOptions of every view at featureVersion.
+func getOptions(featureVersion uint32) entry.PipelineOptions {
+	if featureVersion >= intent.FeatureVersion5 {
+		return entry.Version5Options
+	}
+	return 0
+}
+
+// compilers is indexed by feature version.
+var compilers = func() (compilers [intent.SupportedFeatureVersion + 1]pipeline.Pipeline) {
+	for featureVersion := range compilers {
+		compilers[featureVersion].SetOptions(getOptions(uint32(featureVersion)))
+	}
+	return compilers
+}()
 
 // appendResourceFlows appends the flows that resource contributes to a partition.
 // It deliberately shares no code with the view package, whose output it checks.
 func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource intent.Resource, featureVersion uint32) []flow.Flow {
 	emit := func(produced entry.Entry) {
-		flows = compiler.AppendFlows(flows, entry.Record{Partition: id, Entry: produced})
+		flows = compilers[featureVersion].AppendFlows(flows, entry.Record{Partition: id, Entry: produced})
 	}
 	switch resource := resource.(type) {
 	case *intent.Network:

@@ -7,6 +7,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
 )
 
 // newFixedFragment returns a fragment that contains flows at every step.
@@ -22,18 +23,7 @@ func newFixedFragment(flows []flow.Flow) *fragment {
 // on, a registered hypervisor has its host flows instead of some static ones,
 // and admits the tunnel IPs of all registered hypervisors.
 func addHostSubscriptions(events []resourceEvent, subscriptions map[string][]subscription) {
-	isOwn := func(f flow.Flow) bool { return !f.IsStatic() }
-	commonFlows := slices.DeleteFunc(flow.AppendHost(nil, entry.Host{}), isOwn)
-	common := newFixedFragment(commonFlows)
-	services := newFixedFragment(slices.DeleteFunc(flow.AppendHost(nil, entry.Host{HasServices: true}), func(f flow.Flow) bool {
-		return isOwn(f) || slices.Contains(commonFlows, f)
-	}))
-	serviceFlows := flow.AppendHost(nil, entry.Host{HasServices: true})
-	guards := newFixedFragment(slices.DeleteFunc(flow.AppendHost(nil, entry.Host{HasServices: true, HasVersion4Flows: true}), func(f flow.Flow) bool {
-		return isOwn(f) || slices.Contains(serviceFlows, f)
-	}))
-	replaced := newFixedFragment(flow.AppendReplacedStatic(nil))
-	replaced.isSubtracted = true
+	staticFragments := map[uint32][]*fragment{} // By feature version.
 	peers, peerIndexes := &fragment{}, map[flow.Flow]int{}
 	tunnelIPs := map[string]entry.IP{}
 	for index, event := range events {
@@ -50,13 +40,11 @@ func addHostSubscriptions(events []resourceEvent, subscriptions map[string][]sub
 			host := entry.Host{
 				TunnelIP: hypervisor.TunnelIP, HasServices: event.featureVersion >= intent.FeatureVersion3, HasVersion4Flows: event.featureVersion >= intent.FeatureVersion4,
 			}
-			fragments := []*fragment{common, replaced, newFixedFragment(slices.DeleteFunc(flow.AppendHost(nil, host), flow.Flow.IsStatic)), peers}
-			if host.HasServices {
-				fragments = append(fragments, services)
+			if staticFragments[event.featureVersion] == nil {
+				staticFragments[event.featureVersion] = newStaticFragments(host, getOptions(event.featureVersion))
 			}
-			if host.HasVersion4Flows {
-				fragments = append(fragments, guards)
-			}
+			ownFlows := slices.DeleteFunc(compilers[event.featureVersion].AppendFlows(nil, entry.Record{Entry: host.Encode()}), flow.Flow.IsStatic)
+			fragments := append([]*fragment{newFixedFragment(ownFlows), peers}, staticFragments[event.featureVersion]...)
 			for _, subscribed := range fragments {
 				subscriptions[hypervisor.ID] = resumeSubscription(subscriptions[hypervisor.ID], subscribed, event.step)
 			}
@@ -65,6 +53,14 @@ func addHostSubscriptions(events []resourceEvent, subscriptions map[string][]sub
 			peers.replaceFlows(peerIndexes, appendPeerFlows(nil, slices.Sorted(maps.Values(tunnelIPs)), entry.Prefix{}), event.step)
 		}
 	}
+}
+
+// newStaticFragments returns what a table with host and options has beyond staticFlows, and what it lacks of them.
+func newStaticFragments(host entry.Host, options entry.PipelineOptions) []*fragment {
+	table := pipeline.New().Compile(slices.Values([]entry.Record{{Entry: host.Encode()}, {Entry: options.Encode()}}))
+	lacking := newFixedFragment(slices.DeleteFunc(slices.Clone(staticFlows), func(f flow.Flow) bool { return slices.Contains(table, f) }))
+	lacking.isSubtracted = true
+	return []*fragment{lacking, newFixedFragment(slices.DeleteFunc(table, func(f flow.Flow) bool { return !f.IsStatic() || slices.Contains(staticFlows, f) }))}
 }
 
 // resumeSubscription extends a subscription to subscribed that ends now, or else starts one.

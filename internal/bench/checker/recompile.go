@@ -75,13 +75,13 @@ func recompileTables(snapshot *intent.Snapshot, samples []*tableSample, phase *p
 			if !found {
 				*flows = (*flows)[:0]
 				for _, record := range records {
-					*flows = compiler.AppendFlows(*flows, record)
+					*flows = compilers[snapshot.GetFeatureVersion()].AppendFlows(*flows, record)
 				}
 				digest, _ = digests.LoadOrStore(id, flow.ComputeDigest(*flows))
 			}
 			sample.compiled += digest.(flow.Digest)
 		}
-		sample.compiled += flow.ComputeDigest(compiler.Compile(slices.Values(local)))
+		sample.compiled += flow.ComputeDigest(pipeline.New().Compile(slices.Values(local)))
 	})
 }
 

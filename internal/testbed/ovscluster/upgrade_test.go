@@ -71,26 +71,25 @@ func (o *switchObserver) requireNoWrites(t *testing.T, step string) {
 	require.Zero(t, writeCount, step)
 }
 
-// requireOneExactBatch requires the net difference in one batch, or no batch if the table is unchanged.
-func (o *switchObserver) requireOneExactBatch(t *testing.T, minDifferenceCount int) {
+// requireOneExactBatch requires the net difference in one batch.
+func (o *switchObserver) requireOneExactBatch(t *testing.T) {
 	t.Helper()
 	writeCount, differenceCount, batchCount := o.takeWrites(t)
-	require.GreaterOrEqual(t, differenceCount, minDifferenceCount)
+	require.Positive(t, differenceCount)
 	require.Equal(t, differenceCount, writeCount)
-	require.Equal(t, min(1, differenceCount), batchCount)
+	require.Equal(t, 1, batchCount)
 }
 
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	t.Run("feature_version_1", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion1, 1) })
-	t.Run("feature_version_2", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion2, 1) })
-	t.Run("feature_version_3", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion3, 1) })
-	t.Run("feature_version_4", func(t *testing.T) { testUpgrade(t, release.FeatureVersion, 0) })
+	t.Run("feature_version_1", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion1) })
+	t.Run("feature_version_2", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion2) })
+	t.Run("feature_version_3", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion3) })
+	t.Run("feature_version_4", func(t *testing.T) { testUpgrade(t, release.FeatureVersion) })
 }
 
 // The agent of hv-0 is upgraded before the raise. That of hv-1 is down during it, and returns with the previous release.
-// The raise changes at least minDifferenceCount flows on each switch.
-func testUpgrade(t *testing.T, initialFeatureVersion uint32, minDifferenceCount int) {
+func testUpgrade(t *testing.T, initialFeatureVersion uint32) {
 	target := fmt.Sprint(intent.SupportedFeatureVersion)
 	clustertest.RunInParallel(t)
 	previous, current := release.GetBinary(t), clustertest.GetBinary(t)
@@ -149,7 +148,7 @@ func testUpgrade(t *testing.T, initialFeatureVersion uint32, minDifferenceCount 
 	require.Regexp(t, fmt.Sprintf(`unconnected agents were not checked.*: hv-1\nraised the feature version from %d to %s`, initialFeatureVersion, target),
 		runCommand("feature-version", "raise", target, "--allow-unchecked"))
 	waitForAgents(s.Agents[0])
-	observers[0].requireOneExactBatch(t, minDifferenceCount)
+	observers[0].requireOneExactBatch(t)
 
 	s.Binary = previous
 	startedAt := time.Now()
@@ -167,7 +166,7 @@ func testUpgrade(t *testing.T, initialFeatureVersion uint32, minDifferenceCount 
 
 	restartAgent(s.Agents[1], current)
 	waitForAgents(s.Agents...)
-	observers[1].requireOneExactBatch(t, minDifferenceCount)
+	observers[1].requireOneExactBatch(t)
 	observers[0].requireNoWrites(t, "after the raise")
 
 	// The previous release must not repair the table from an input that it misreads.

@@ -72,7 +72,7 @@ func TestShortStallsDoNotRestartHoldDown(t *testing.T) {
 
 func TestEachSnapshotEncodingWritesOnlyTheChange(t *testing.T) {
 	for encoding, expectedEntries := range map[agent.SnapshotEncoding]uint64{
-		agent.SnapshotFull: 2*portCount + 7, agent.SnapshotDigest: 2*portCount - 2, agent.SnapshotPatch: 2,
+		agent.SnapshotFull: 2*portCount + 8, agent.SnapshotDigest: 2*portCount - 2, agent.SnapshotPatch: 2,
 	} {
 		t.Run(string(encoding), func(t *testing.T) {
 			runScenario(t, func(config *agent.Config) { config.Tuning.SnapshotEncoding = encoding }, func(w *world, h *hypervisor) {

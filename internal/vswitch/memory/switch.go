@@ -4,17 +4,13 @@ package memory
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
-	"github.com/nalora-cloud/holdfast/internal/hashtable"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
-type flowTable = hashtable.Table[flow.Key, uint64]
-
-// Switch is an in-memory flow table. It needs about 38 bytes per flow.
+// Switch is an in-memory flow table. It needs about 38 bytes per flow, or 90 if its key is wide.
 type Switch struct {
 	// tableMutex serializes writes and is acquired before stateMutex.
 	tableMutex sync.Mutex
@@ -52,24 +48,26 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 	}
 	var writes vswitch.Difference
 	digest := s.digest
-	for index, key := range batch.Deletes {
+	for index := range batch.Deletes {
+		key := &batch.Deletes[index]
 		s.prefetchWrite(batch, index+prefetchDistance)
 		if previous, found := s.table.Delete(key); found {
-			digest.Remove(flow.Flow{Key: key, Value: previous})
+			digest.Remove(previous.newFlow(*key))
 			writes.Deletes++
 		}
 	}
 	// Any put may be a replacement, so their number is only a lower bound of the final size.
-	s.table.Reserve(len(batch.Puts))
-	for index, put := range batch.Puts {
+	s.table.Reserve(batch.Puts)
+	for index := range batch.Puts {
+		put := &batch.Puts[index]
 		s.prefetchWrite(batch, len(batch.Deletes)+index+prefetchDistance)
-		switch previous, found := s.table.Put(put.Key, put.Value); {
+		switch previous, found := s.table.Put(put); {
 		case !found:
-			digest.Add(put)
+			digest.Add(*put)
 			writes.Adds++
-		case previous != put.Value:
-			digest.Remove(flow.Flow{Key: put.Key, Value: previous})
-			digest.Add(put)
+		case previous != getValue(put):
+			digest.Remove(previous.newFlow(put.Key))
+			digest.Add(*put)
 			writes.Modifies++
 		}
 	}
@@ -81,9 +79,9 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 // prefetchWrite prepares the write at index, counting the deletes and then the puts.
 func (s *Switch) prefetchWrite(batch *vswitch.Batch, index int) {
 	if index < len(batch.Deletes) {
-		s.table.Prefetch(batch.Deletes[index])
+		s.table.Prefetch(&batch.Deletes[index])
 	} else if putIndex := index - len(batch.Deletes); putIndex < len(batch.Puts) {
-		s.table.Prefetch(batch.Puts[putIndex].Key)
+		s.table.Prefetch(&batch.Puts[putIndex].Key)
 	}
 }
 
@@ -109,11 +107,11 @@ func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswi
 	digest := s.digest
 	if difference != (vswitch.Difference{}) {
 		var table flowTable
-		table.Reserve(len(desired))
-		for index, current := range desired {
-			table.Prefetch(desired[min(index+prefetchDistance, len(desired)-1)].Key)
-			if _, found := table.Put(current.Key, current.Value); found {
-				return vswitch.Difference{}, fmt.Errorf("desired has two flows with the key of %q", current)
+		table.Reserve(desired)
+		for index := range desired {
+			table.Prefetch(&desired[min(index+prefetchDistance, len(desired)-1)].Key)
+			if _, found := table.Put(&desired[index]); found {
+				return vswitch.Difference{}, fmt.Errorf("desired has two flows with the key of %q", desired[index])
 			}
 		}
 		s.table, digest = table, flow.ComputeDigest(desired)
@@ -123,7 +121,12 @@ func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswi
 }
 
 func hasZeroKey(flows []flow.Flow) bool {
-	return slices.ContainsFunc(flows, func(f flow.Flow) bool { return f.Key == flow.Key{} })
+	for index := range flows {
+		if key := &flows[index].Key; key[0]|key[1] == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Switch) computeDifference(desired []flow.Flow) vswitch.Difference {
@@ -131,11 +134,13 @@ func (s *Switch) computeDifference(desired []flow.Flow) vswitch.Difference {
 		return vswitch.Difference{Adds: uint64(len(desired))}
 	}
 	var difference vswitch.Difference
-	for _, current := range desired {
-		switch value, found := s.table.Get(current.Key); {
+	for index := range desired {
+		current := &desired[index]
+		s.table.Prefetch(&desired[min(index+prefetchDistance, len(desired)-1)].Key)
+		switch installed, found := s.table.Get(&current.Key); {
 		case !found:
 			difference.Adds++
-		case value != current.Value:
+		case installed != getValue(current):
 			difference.Modifies++
 		}
 	}
@@ -185,11 +190,7 @@ func (s *Switch) GetDigest() (flow.Digest, vswitch.State) {
 func (s *Switch) CopyFlows() ([]flow.Flow, vswitch.State) {
 	s.tableMutex.Lock()
 	defer s.tableMutex.Unlock()
-	flows := make([]flow.Flow, 0, s.table.Len())
-	for key, value := range s.table.All() {
-		flows = append(flows, flow.Flow{Key: key, Value: value})
-	}
-	return flows, s.state
+	return s.table.List(), s.state
 }
 
 // GetBindings returns nil: every port is bound, and its OpenFlow number is its slot.

@@ -25,9 +25,11 @@ func TestConformance(t *testing.T) {
 }
 
 func TestEncodingMatchesOfctlText(t *testing.T) {
-	f, flows := newFixture(t), vswitchtest.NewSampleTable()
-	f.synchronizeTable(newFence(1, 1), flows)
-	f.requireTable(flows)
+	f := newFixture(t)
+	for _, flows := range vswitchtest.ListSampleTables() {
+		f.synchronizeTable(newFence(1, 1), flows)
+		f.requireTable(flows)
+	}
 }
 
 func TestAgentRestartKeepsStateAndWritesNothing(t *testing.T) {

@@ -174,12 +174,7 @@ func (r *Responder) sendToHosts(local *localView, network uint32, tunnelIPs []en
 
 // resumePacket returns packet to the switch, which continues in table with the packet's registers.
 func (r *Responder) resumePacket(packet *Packet, table flow.Table) error {
-	var actions []flow.Action
-	for field := flow.FieldRegister0; field <= flow.FieldMetadata; field++ {
-		if value := packet.Fields[field]; value != 0 {
-			actions = append(actions, flow.SetField{Field: field, Value: value})
-		}
-	}
+	actions := flow.NewResumeActions(&packet.Fields)
 	inPort := uint32(packet.Fields[flow.FieldInPort])
 	if packet.hasSharedMeter() && decodeLayer[*layers.ARP](packet.Frame) == nil {
 		// A patch port is unknown to the datapath, which would drop the packet when conntrack returns it.

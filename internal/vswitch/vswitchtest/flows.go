@@ -19,6 +19,25 @@ func NewSampleTable() []flow.Flow {
 	)
 }
 
+// NewConvertedSampleTable is NewSampleTable with all entry.PipelineOptions, and with the shapes that need them.
+func NewConvertedSampleTable() []flow.Flow {
+	flows := flow.GetRevision(entry.Version5Options).Convert(NewSampleTable(), 0)
+	flows = flow.AppendOptionStatic(flows, entry.Version5Options)
+	for _, ip := range []entry.IPv6{{High: 0x20010db8 << 32}, {High: 0xfe80 << 48, Low: 1<<64 - 1}, {Low: 0x01020304}} {
+		host := entry.IPv6Prefix{IP: ip, Length: 128}
+		flows = append(flows,
+			flow.NewIPv6Neighbor(entry.MaxNetwork, entry.IPv6Neighbor{IP: ip, MAC: 0xfeffffffffff, Owner: entry.MaxOwner}),
+			flow.NewIPv6Route(1<<32-1, entry.IPv6Route{Destination: host, Network: entry.MaxNetwork, NextHop: ip}),
+			flow.NewIPv6Route(1, entry.IPv6Route{Destination: entry.IPv6Prefix{IP: entry.IPv6{High: ip.High}, Length: 65}, Connected: true, Network: 1}))
+	}
+	return append(flows, flow.NewIPv6Route(1, entry.IPv6Route{Network: 1, NextHop: entry.IPv6{High: 0xfe80 << 48, Low: 1}}))
+}
+
+// ListSampleTables returns NewSampleTable and NewConvertedSampleTable.
+func ListSampleTables() [][]flow.Flow {
+	return [][]flow.Flow{NewSampleTable(), NewConvertedSampleTable()}
+}
+
 // newShapeSamples uses slot also as a group index, and number as a router, group and tenant.
 func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry.MAC) []flow.Flow {
 	source := entry.PortIP{Slot: slot, IP: ip, MAC: mac}
@@ -35,7 +54,7 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 		flow.NewPortGroup(entry.PortGroup{Slot: slot, Index: 0, Group: number}),
 		flow.NewPortGroup(entry.PortGroup{Slot: slot, Index: entry.MaxGroupsPerPort - 1, Group: number}),
 		flow.NewLocalMAC(entry.PortMAC{Slot: slot, Network: network, MAC: mac}),
-		flow.NewRemoteMAC(network, entry.MACLocation{MAC: mac, TunnelIP: ip}),
+		flow.AppendRemoteMAC(nil, network, entry.MACLocation{MAC: mac, TunnelIP: ip})[0],
 		flow.NewNeighbor(network, entry.Neighbor{IP: ip, MAC: mac}),
 		flow.NewNeighbor(network, entry.Neighbor{IP: ip - 1, MAC: mac, Owner: entry.Owner(slot)}),
 		flow.NewTunnelPeers(entry.TunnelPeers{Prefix: subnet}),
@@ -72,12 +91,12 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 	flows = flow.AppendProvider(flows, network, entry.Provider{VLAN: (slot - 1) % 4095, HasVersion4Flows: slot > 1}, uint32(slot)+2)
 	tag := entry.NetworkTag(number)
 	flows = append(flow.AppendLocalMAC(flows, entry.PortMAC{Slot: slot, Network: network, MAC: mac - 1, Tag: tag}),
-		flow.NewRemoteMAC(network, entry.MACLocation{MAC: mac - 1, TunnelIP: ip, Tag: tag}))
+		flow.AppendRemoteMAC(nil, network, entry.MACLocation{MAC: mac - 1, TunnelIP: ip, Tag: tag})[0])
 	for _, egress := range []bool{false, true} {
 		flows = append(flows,
-			flow.NewMember(number, egress, entry.Member{IP: ip, Tenant: number, GroupIndex: slot}),
-			flow.NewMember(number, egress, entry.Member{IP: ip - 1, Tenant: number, GroupIndex: slot, HasVersion4Flows: true}),
-			flow.NewMember(number, egress, entry.Member{IP: ip, Tenant: network, GroupIndex: slot, IsInProvider: true}),
+			flow.AppendMember(nil, number, egress, entry.Member{IP: ip, Tenant: number, GroupIndex: slot})[0],
+			flow.AppendMember(nil, number, egress, entry.Member{IP: ip - 1, Tenant: number, GroupIndex: slot, HasVersion4Flows: true})[0],
+			flow.AppendMember(nil, number, egress, entry.Member{IP: ip, Tenant: network, GroupIndex: slot, IsInProvider: true})[0],
 			flow.NewConjunction(number, egress, entry.Conjunction{Tenant: number, GroupIndex: slot}))
 		for _, rule := range []entry.Rule{
 			{},

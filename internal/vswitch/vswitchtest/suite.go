@@ -159,12 +159,24 @@ func (h *harness) checkRejection(fence vswitch.Fence) {
 }
 
 func testEveryShape(h *harness) {
-	flows := NewSampleTable()
-	h.applyBatch(newFence(1, 1), flows, nil)
-	h.synchronizeTable(newFence(1, 2), flows, vswitch.Fenced)
-	h.applyBatch(newFence(1, 3), nil, getKeys(flows))
-	h.synchronizeTable(newFence(1, 4), flows, vswitch.Fenced)
-	h.synchronizeTable(newFence(1, 5), nil, vswitch.Fenced)
+	var version uint64
+	getNextFence := func() vswitch.Fence {
+		version++
+		return newFence(1, version)
+	}
+	for _, flows := range ListSampleTables() {
+		h.applyBatch(getNextFence(), flows, nil)
+		h.synchronizeTable(getNextFence(), flows, vswitch.Fenced)
+		h.applyBatch(getNextFence(), nil, getKeys(flows))
+		h.synchronizeTable(getNextFence(), flows, vswitch.Fenced)
+		h.synchronizeTable(getNextFence(), nil, vswitch.Fenced)
+	}
+	h.synchronizeTable(getNextFence(), NewSampleTable(), vswitch.Fenced)
+	h.synchronizeTable(getNextFence(), NewConvertedSampleTable(), vswitch.Fenced)
+	// Only the wide value of this flow changes.
+	for _, nextHop := range []entry.IPv6{{High: 1}, {Low: 1}, {}} {
+		h.applyBatch(getNextFence(), []flow.Flow{flow.NewIPv6Route(1, entry.IPv6Route{Network: 1, NextHop: nextHop})}, nil)
+	}
 }
 
 func testCounters(h *harness) {

@@ -23,10 +23,7 @@ const (
 
 // GetMeter returns the meter that f uses.
 func (f Flow) GetMeter() (meter flow.Meter, found bool) {
-	if len(f.Instructions) < 8 || wire.Uint16(f.Instructions) != instructionMeter {
-		return meter, false
-	}
-	return flow.Meter{ID: wire.Uint32(f.Instructions[4:])}, true
+	return flow.DecodeMeter(f.Instructions)
 }
 
 // RemoveMeter returns f without its meter, which it must have.

@@ -10,18 +10,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/vswitchtest"
 )
 
 func TestDecodeInvertsEncode(t *testing.T) {
+	for _, table := range vswitchtest.ListSampleTables() {
+		requireDecodeInvertsEncode(t, table)
+	}
+}
+
+func requireDecodeInvertsEncode(t *testing.T, table []flow.Flow) {
 	ids := map[FlowID]bool{}
-	for _, sample := range vswitchtest.NewSampleTable() {
+	for _, sample := range table {
 		encoded := EncodeRule(sample.Expand())
 		require.Equal(t, sample.String(), encoded.String())
 		require.False(t, ids[encoded.ComputeID()], "duplicate ID of %s", sample)
 		ids[encoded.ComputeID()] = true
 
-		fields := slices.Collect(splitFields(encoded.Match))
+		fields := slices.Collect(flow.SplitFields(encoded.Match))
 		slices.Reverse(fields)
 		encoded.Match = slices.Concat(fields...)
 		require.True(t, ids[encoded.ComputeID()], "the ID of %s depends on field order", sample)
@@ -29,7 +36,7 @@ func TestDecodeInvertsEncode(t *testing.T) {
 }
 
 func FuzzFlowStatistics(f *testing.F) {
-	for _, sample := range vswitchtest.NewSampleTable() {
+	for _, sample := range slices.Concat(vswitchtest.ListSampleTables()...) {
 		encoded := EncodeRule(sample.Expand())
 		body := append(appendMatch(make([]byte, 48), encoded.Match), encoded.Instructions...)
 		wire.PutUint16(body, uint16(len(body)))

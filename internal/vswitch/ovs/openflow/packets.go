@@ -72,14 +72,8 @@ func (c *Connection) readPacketIn(reader *bufio.Reader, statedLength int) error 
 	if _, err := io.ReadFull(reader, body); err != nil {
 		return err
 	}
-	packet := &PacketIn{Cookie: wire.Uint64(body[8:]), Frame: body[frameOffset:]}
-	for encoded := range splitFields(body[matchOffset+4 : matchOffset+matchLength]) {
-		// An unknown field decodes as FieldConjunctionID, which no packet has.
-		if match := decodeField(encoded); match.Field != flow.FieldConjunctionID {
-			packet.Fields[match.Field] = match.Value
-		}
-	}
-	c.onPacket(packet)
+	fields := flow.NewPacketFields(flow.DecodeMatches(body[matchOffset+4 : matchOffset+matchLength]))
+	c.onPacket(&PacketIn{Cookie: wire.Uint64(body[8:]), Fields: fields, Frame: body[frameOffset:]})
 	return nil
 }
 
@@ -87,9 +81,7 @@ func (c *Connection) readPacketIn(reader *bufio.Reader, statedLength int) error 
 func (c *Connection) SendPacket(inPort uint32, actions []flow.Action, frame []byte) error {
 	const actionsOffset = 16
 	body := wire.AppendUint64(wire.AppendUint32(wire.AppendUint32(nil, noBuffer), inPort), 0)
-	for _, action := range actions {
-		body = appendPaddedAction(body, action)
-	}
+	body = flow.AppendActions(body, actions)
 	wire.PutUint16(body[8:], uint16(len(body)-actionsOffset))
 	if headerLength+len(body)+len(frame) > wholePacket {
 		return fmt.Errorf("a frame of %d bytes exceeds an OpenFlow message", len(frame))

@@ -15,7 +15,7 @@ import (
 // encodePacketIn lets both lengths wrap, as Open vSwitch does.
 func encodePacketIn(frame []byte) []byte {
 	body := wire.AppendUint16(wire.AppendUint32(nil, noBuffer), uint16(len(frame)))
-	body = appendMatch(append(body, make([]byte, 10)...), appendField(nil, flow.Match{Field: flow.RegisterSlot, Value: 1, Mask: flow.RegisterSlot.FullMask()}))
+	body = appendMatch(append(body, make([]byte, 10)...), flow.Rule{Matches: []flow.Match{{Field: flow.RegisterSlot, Value: flow.Bits{Low: 1}, Mask: flow.RegisterSlot.FullMask()}}}.AppendMatch(nil))
 	body = slices.Concat(body, make([]byte, 2), frame)
 	return append(appendHeader(nil, typePacketIn, len(body), 0), body...)
 }

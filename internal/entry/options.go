@@ -1,0 +1,20 @@
+package entry
+
+// PipelineOptions, in PartitionLocalPorts, is a set of changes to the flows of the view's other entries, and to the static flows.
+// It lets a feature version change a flow without changing the entry behind it. A view without this entry has the empty set.
+type PipelineOptions uint64
+
+// The options. The values are part of the wire format. Every other option requires OptionPackedFlags.
+const (
+	// OptionPackedFlags keeps the flags in one register, which frees four for an IPv6 address.
+	OptionPackedFlags PipelineOptions = 1 << 0
+)
+
+// Version5Options are those of every view at feature version 5. They must not change once that is released.
+const Version5Options = OptionPackedFlags
+
+// Encode returns the entry.
+func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }
+
+// PipelineOptions decodes an entry of KindPipelineOptions.
+func (e Entry) PipelineOptions() PipelineOptions { return PipelineOptions(e.Value) }

@@ -1,0 +1,111 @@
+package flow
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// Revision converts the flows that this package constructs into those of a table with some entry.PipelineOptions.
+// It is immutable. The nil Revision has no options, and changes nothing.
+type Revision struct {
+	// isAffected is indexed by shape, and spares most flows any further work.
+	isAffected [256]bool
+	successors map[shape][]shape
+	// static has the converted form of each static flow, or the zero Flow if that is obsolete.
+	static map[Key]Flow
+}
+
+// revisions maps entry.PipelineOptions to their *Revision.
+var revisions sync.Map
+
+// GetRevision returns the Revision for options.
+func GetRevision(options entry.PipelineOptions) *Revision {
+	if options == 0 {
+		return nil
+	}
+	revision, found := revisions.Load(options)
+	if !found {
+		revision, _ = revisions.LoadOrStore(options, newRevision(selectFeatures(options)))
+	}
+	return revision.(*Revision)
+}
+
+func selectFeatures(options entry.PipelineOptions) []*feature {
+	return slices.DeleteFunc(slices.Clone(features), func(declared *feature) bool { return declared.option&options == 0 })
+}
+
+func newRevision(selected []*feature) *Revision {
+	r := &Revision{successors: map[shape][]shape{}, static: map[Key]Flow{}}
+	for _, kind := range flagShapes {
+		r.isAffected[kind] = true
+	}
+	for _, declared := range selected {
+		for kind, successors := range declared.successors {
+			if _, isTaken := r.successors[kind]; isTaken {
+				panic("two features declare the successors of one shape")
+			}
+			r.successors[kind], r.isAffected[kind] = successors, true
+		}
+	}
+	for _, current := range AppendHost(AppendCommonStatic(nil), entry.Host{HasServices: true, HasVersion4Flows: true}) {
+		if !current.IsStatic() {
+			continue
+		}
+		kind, converted := current.Key.getShape(), current.packFlags()
+		if slices.ContainsFunc(selected, func(declared *feature) bool {
+			return declared.obsoletes != nil && declared.obsoletes(current.expandShape(kind))
+		}) {
+			converted = Flow{}
+		}
+		r.static[current.Key], r.isAffected[kind] = converted, true
+	}
+	return r
+}
+
+// Convert replaces flows[start:] by their converted forms, in any order.
+func (r *Revision) Convert(flows []Flow, start int) []Flow {
+	if r == nil {
+		return flows
+	}
+	// The loop runs backward, so a flow that moves to index or beyond is already converted.
+	for index := len(flows) - 1; index >= start; index-- {
+		if r.isAffected[flows[index].Key[0]>>shapeShift] {
+			previous := flows[index]
+			flows = r.appendConverted(flows, previous)
+			flows[index], flows = flows[len(flows)-1], flows[:len(flows)-1]
+		}
+	}
+	return flows
+}
+
+func (r *Revision) appendConverted(flows []Flow, previous Flow) []Flow {
+	if converted, found := r.static[previous.Key]; found {
+		if converted == (Flow{}) {
+			return flows
+		}
+		return append(flows, converted)
+	}
+	successors, found := r.successors[previous.Key.getShape()]
+	if !found {
+		return append(flows, previous.packFlags())
+	}
+	for _, kind := range successors {
+		flows = append(flows, previous.withShape(kind).packFlags())
+	}
+	return flows
+}
+
+// AppendOptionStatic appends the static flows that options add.
+func AppendOptionStatic(flows []Flow, options entry.PipelineOptions) []Flow {
+	for featureIndex, declared := range features {
+		if declared.option&options == 0 {
+			continue
+		}
+		for index := range declared.staticRules {
+			flows = append(flows, newFlow(shapeOptionStatic, uint64(featureIndex), uint64(index), 0))
+		}
+	}
+	return flows
+}
