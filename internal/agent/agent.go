@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/transport/dial"
@@ -48,6 +49,8 @@ const DefaultMasterTimeout = 250 * time.Millisecond
 // Config configures an Agent.
 type Config struct {
 	Hypervisor string
+	// TunnelIP, unless zero, is reported to the master for the hypervisor's registration.
+	TunnelIP entry.IP
 	// Controllers are the seeds. The agent learns the others from them.
 	Controllers []Controller
 	Credentials *pki.Credentials

@@ -88,6 +88,7 @@ func (s *session) newHello() *protocol.Hello {
 	a := s.agent
 	encoding := a.config.Tuning.SnapshotEncoding
 	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
+	hello.TunnelIp = uint32(a.config.TunnelIP)
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
 	hello.AcceptsDatagrams, hello.FollowsMismatch = s.receiver != nil, a.needsFullSnapshot
 	a.table.fillHello(hello, encoding != SnapshotFull && !a.needsFullSnapshot)

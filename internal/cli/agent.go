@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"os"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
@@ -60,6 +62,18 @@ func (o *agentOptions) parseSeeds() ([]agent.Controller, error) {
 	return controllers, nil
 }
 
+// parseTunnelIP returns 0 for the empty string.
+func parseTunnelIP(text string) (entry.IP, error) {
+	if text == "" {
+		return 0, nil
+	}
+	address, err := netip.ParseAddr(text)
+	if err != nil || !address.Is4() || !address.IsGlobalUnicast() {
+		return 0, newExitError(exitInvalid, "--tunnel-ip %q: expected a unicast IPv4 address such as 192.0.2.20", text)
+	}
+	return entry.NewIP(address), nil
+}
+
 // runAgents runs agents and their inspection endpoint until ctx ends.
 func (o *agentOptions) runAgents(ctx context.Context, agents []*agent.Agent, getDroppedLogCount func() uint64) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -97,11 +111,16 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&config.Hypervisor, "hypervisor", "", "`ID` of this hypervisor (default: the name in the certificate)")
 	flags.StringVar(&config.RuntimeDirectory, "runtime-directory", "", "`directory` that survives restarts but not reboots, such as /run/holdfast-agent")
 	flags.StringVar(&config.StateDirectory, "state-directory", "", "`directory` that keeps the learned controllers, the last receipt and the hold of a foreign bridge across reboots (default: $STATE_DIRECTORY, which systemd sets, or --runtime-directory)")
+	tunnelIP := flags.String("tunnel-ip", "", "IPv4 `address` of the Geneve endpoint, with which the Neutron driver registers this hypervisor")
 	addCredentialFlags(flags, &files)
 	options, switchOptions := addAgentFlags(flags), addSwitchFlags(flags)
 	logWriter := addDaemonFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		config.Controllers, err = options.parseSeeds()
+		if err != nil {
+			return err
+		}
+		config.TunnelIP, err = parseTunnelIP(*tunnelIP)
 		if err != nil {
 			return err
 		}

@@ -147,6 +147,9 @@ func (c *controller) listLocalAgents(sessions []session.Info) []*holdfastv1.Agen
 			Problems:     exportProblems(info.Hypervisor, info.Health),
 			BuildVersion: info.Release.BuildVersion, SupportedFeatureVersion: info.Release.FeatureVersion,
 		}
+		if info.TunnelIP != 0 {
+			agents[position].ReportedTunnelIp = info.TunnelIP.String()
+		}
 	}
 	return append(agents, c.listOutdatedAgents()...)
 }

@@ -953,8 +953,10 @@ type Hello struct {
 	// by key, so a sketch need not cover the keys above it. Optional in version 3.
 	ResumedPartitions []uint64 `protobuf:"varint,31,rep,packed,name=resumed_partitions,json=resumedPartitions,proto3" json:"resumed_partitions,omitempty"`
 	LastKeys          []uint64 `protobuf:"fixed64,32,rep,packed,name=last_keys,json=lastKeys,proto3" json:"last_keys,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Optional in version 4. The agent's --tunnel-ip, which only the API passes on.
+	TunnelIp      uint32 `protobuf:"fixed32,60,opt,name=tunnel_ip,json=tunnelIp,proto3" json:"tunnel_ip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1097,6 +1099,13 @@ func (x *Hello) GetLastKeys() []uint64 {
 		return x.LastKeys
 	}
 	return nil
+}
+
+func (x *Hello) GetTunnelIp() uint32 {
+	if x != nil {
+		return x.TunnelIp
+	}
+	return 0
 }
 
 // Refusal rejects a Hello or ends a session.
@@ -2117,7 +2126,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"backlog_ms\x18\v \x01(\rR\tbacklogMs\"B\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\xfa\x04\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\x97\x05\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -2141,7 +2150,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\n" +
 	"is_resumed\x18\x1e \x01(\bR\tisResumed\x12-\n" +
 	"\x12resumed_partitions\x18\x1f \x03(\x04R\x11resumedPartitions\x12\x1b\n" +
-	"\tlast_keys\x18  \x03(\x06R\blastKeys\"\xc4\x02\n" +
+	"\tlast_keys\x18  \x03(\x06R\blastKeys\x12\x1b\n" +
+	"\ttunnel_ip\x18< \x01(\aR\btunnelIp\"\xc4\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +

@@ -220,6 +220,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.FollowsMismatch = m.FollowsMismatch
 	r.AcceptsDatagrams = m.AcceptsDatagrams
 	r.IsResumed = m.IsResumed
+	r.TunnelIp = m.TunnelIp
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -924,6 +925,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.TunnelIp != that.TunnelIp {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2033,6 +2037,14 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TunnelIp != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.TunnelIp))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe5
 	}
 	if len(m.LastKeys) > 0 {
 		for iNdEx := len(m.LastKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -3306,6 +3318,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if len(m.LastKeys) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LastKeys)*8)) + len(m.LastKeys)*8
+	}
+	if m.TunnelIp != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5669,6 +5684,16 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastKeys", wireType)
 			}
+		case 60:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TunnelIp", wireType)
+			}
+			m.TunnelIp = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TunnelIp = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

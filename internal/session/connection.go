@@ -98,6 +98,7 @@ type connection struct {
 	lag       lagState
 
 	release      Release // From the last Hello.
+	tunnelIP     uint32
 	inventory    *view.Inventory
 	acquireNonce uint64
 	// subscribed is nil, or is closed when the subscription that the last Hello started has been made.

@@ -50,7 +50,7 @@ func (srv *Server) handleHello(c *connection, hello *protocol.Hello, inventory *
 		c.refuse(refusal)
 		return nil
 	}
-	c.release, c.acceptsDatagrams = getRelease(hello), hello.AcceptsDatagrams
+	c.release, c.acceptsDatagrams, c.tunnelIP = getRelease(hello), hello.AcceptsDatagrams, hello.TunnelIp
 	if c.isOutdated() {
 		c.refuseOutdated()
 		return nil

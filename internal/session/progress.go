@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 )
@@ -16,6 +17,8 @@ type Info struct {
 	Address    string
 	Epoch      uint64
 	Release    Release
+	// TunnelIP is the one that the agent reports, or 0.
+	TunnelIP entry.IP
 	// SentVersion is the last version sent or queued; Version is the last that the switch is known to hold.
 	SentVersion uint64
 	Version     uint64
@@ -83,7 +86,7 @@ func (srv *Server) ListSessions() []Info {
 			returnLag = srv.versions.getUnreachedAge(c.switchVersion, now)
 		}
 		infos = append(infos, Info{
-			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release,
+			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release, TunnelIP: entry.IP(c.tunnelIP),
 			SentVersion: sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
 			ReturnLag: returnLag, HelloVersion: c.switchVersion, PreviousEpoch: c.previousEpoch,
 			UnreachedEpochAge: srv.epochs[c.hypervisor].getUnreachedAge(max(c.probe.Version, c.switchVersion), now),

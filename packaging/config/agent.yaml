@@ -10,6 +10,8 @@ controllers:
 
 switch: ovs
 bridge: br-int
+# With OpenStack, the Neutron driver registers the hypervisor with this address.
+# tunnel_ip: 192.0.2.20
 runtime_directory: /run/holdfast-agent
 # Read-only switch inspection, without authentication.
 listen: 127.0.0.1:7404

@@ -82,6 +82,7 @@ func (m *AgentStatus) CloneVT() *AgentStatus {
 	r.BuildVersion = m.BuildVersion
 	r.SupportedFeatureVersion = m.SupportedFeatureVersion
 	r.InMaintenance = m.InMaintenance
+	r.ReportedTunnelIp = m.ReportedTunnelIp
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*SwitchProblem, len(rhs))
 		for k, v := range rhs {
@@ -589,6 +590,9 @@ func (this *AgentStatus) EqualVT(that *AgentStatus) bool {
 		}
 	}
 	if this.InMaintenance != that.InMaintenance {
+		return false
+	}
+	if this.ReportedTunnelIp != that.ReportedTunnelIp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1263,6 +1267,15 @@ func (m *AgentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReportedTunnelIp) > 0 {
+		i -= len(m.ReportedTunnelIp)
+		copy(dAtA[i:], m.ReportedTunnelIp)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReportedTunnelIp)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.InMaintenance {
 		i--
@@ -2396,6 +2409,10 @@ func (m *AgentStatus) SizeVT() (n int) {
 	if m.InMaintenance {
 		n += 2
 	}
+	l = len(m.ReportedTunnelIp)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3380,6 +3397,38 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InMaintenance = bool(v != 0)
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedTunnelIp", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportedTunnelIp = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
