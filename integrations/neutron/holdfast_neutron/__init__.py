@@ -1,0 +1,1 @@
+"""OpenStack Neutron on Holdfast. journal/neutron-driver.md explains the design."""

@@ -1,0 +1,42 @@
+"""Durable queues of the resources that need work.
+
+A row has only a key. Its consumer reads the resource's current state, so the order of rows
+and repeated rows do not matter. It deletes exactly the rows that it has read, because a
+transaction with a lower sequence number can commit later.
+"""
+
+from collections.abc import Collection, Iterable
+
+import sqlalchemy as sa
+from sqlalchemy.engine import Connection
+
+from holdfast_neutron.kinds import Key
+from holdfast_neutron.tables import changes
+
+# Holdfast's resource may differ from Neutron's.
+INTENT = "intent"
+# Neutron's status may be outdated.
+STATUS = "status"
+
+
+def add_keys(connection: Connection, queue: str, keys: Iterable[Key]) -> None:
+    if rows := [{"queue": queue, "kind": key.kind, "resource_id": key.id} for key in keys]:
+        connection.execute(changes.insert(), rows)
+
+
+def read_keys(connection: Connection, queue: str, limit: int | None = None) -> dict[int, Key]:
+    """Returns the oldest keys by their sequence numbers."""
+    statement = sa.select(changes.c.sequence, changes.c.kind, changes.c.resource_id).where(changes.c.queue == queue)
+    rows = connection.execute(statement.order_by(changes.c.sequence).limit(limit))
+    return {sequence: Key(kind, resource_id) for sequence, kind, resource_id in rows}
+
+
+def delete_rows(connection: Connection, sequences: Collection[int]) -> None:
+    # With IN, InnoDB scans a small table and locks all of it, which blocks the inserts of API requests.
+    if sequences:
+        statement = changes.delete().where(changes.c.sequence == sa.bindparam("deleted_sequence"))
+        connection.execute(statement, [{"deleted_sequence": sequence} for sequence in sequences])
+
+
+def count_rows(connection: Connection, queue: str) -> int:
+    return int(connection.execute(sa.select(sa.func.count()).where(changes.c.queue == queue)).scalar_one())

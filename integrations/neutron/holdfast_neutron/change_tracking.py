@@ -1,0 +1,167 @@
+"""Validates and queues each change inside the SQL transaction that makes it.
+
+The hooks are on the ORM's session, not on Neutron's callbacks, because those miss some writes,
+such as the row that attaches a port to a router and the rules that a deleted group takes along.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import sqlalchemy as sa
+from neutron_lib.callbacks import events, registry, resources
+from neutron_lib.db import api as db_api
+from sqlalchemy.engine import Connection
+from sqlalchemy.orm import Session
+
+from holdfast_neutron import change_queue, reader, tables, validation
+from holdfast_neutron.errors import OutageError
+from holdfast_neutron.kinds import (
+    FLOATING_IP,
+    KINDS,
+    NETWORK,
+    PORT,
+    ROUTER,
+    SECURITY_GROUP,
+    SECURITY_RULE,
+    Key,
+    create_keys,
+    group_ids,
+)
+
+# A subnet is part of its network's resource.
+SUBNET = "subnet"
+# A change of one of these columns alters no intent.
+IGNORED_COLUMNS = frozenset({"name", "in_use", "device_id", "last_known_router_id"})
+SESSION_INFO_KEY = "holdfast_changes"
+
+
+class Source(NamedTuple):
+    """The resource that a table's row is part of."""
+
+    kind: str
+    id_column: str
+    # Nothing is rejected for a binding, so a VM can always be moved or deleted.
+    is_validated: bool = True
+    # The kind and column of the resource whose security rules the row is part of.
+    access_owner: tuple[str, str] | None = None
+
+
+SOURCES = {
+    reader.networks: Source(NETWORK, "id"),
+    reader.segments: Source(NETWORK, "network_id"),
+    reader.external_networks: Source(NETWORK, "network_id"),
+    reader.subnets: Source(NETWORK, "network_id"),
+    reader.name_servers: Source(SUBNET, "subnet_id"),
+    reader.subnet_routes: Source(SUBNET, "subnet_id"),
+    reader.ports: Source(PORT, "id"),
+    reader.allocations: Source(PORT, "port_id"),
+    reader.pairs: Source(PORT, "port_id"),
+    reader.port_security: Source(PORT, "port_id", access_owner=(PORT, "port_id")),
+    reader.memberships: Source(PORT, "port_id", access_owner=(PORT, "port_id")),
+    reader.bindings: Source(PORT, "port_id", is_validated=False),
+    reader.groups: Source(SECURITY_GROUP, "id"),
+    reader.rules: Source(SECURITY_RULE, "id", access_owner=(SECURITY_GROUP, "security_group_id")),
+    reader.routers: Source(ROUTER, "id"),
+    reader.router_ports: Source(ROUTER, "router_id"),
+    reader.router_routes: Source(ROUTER, "router_id"),
+    reader.floating_ips: Source(FLOATING_IP, "id"),
+}
+
+
+@dataclass
+class TransactionChanges:
+    changed: set[Key] = field(default_factory=set)
+    # A transaction that only deletes rows is not validated, so an unsupported state can be removed piece by piece.
+    to_validate: set[Key] = field(default_factory=set)
+    created: set[Key] = field(default_factory=set)
+    deleted: set[Key] = field(default_factory=set)
+    status_changed: set[Key] = field(default_factory=set)
+    access_changed: set[Key] = field(default_factory=set)
+    # The networks whose admin_state_up changed.
+    toggled_network_ids: set[str] = field(default_factory=set)
+
+
+def install_hooks() -> None:
+    db_api.sqla_listen(Session, "after_flush", record_flushed_rows)
+    db_api.sqla_listen(Session, "before_commit", submit_changes)
+    db_api.sqla_listen(Session, "after_transaction_end", discard_changes)
+    registry.subscribe(record_floating_ip_update, resources.FLOATING_IP, events.PRECOMMIT_UPDATE)
+
+
+def get_changes(session: Session) -> TransactionChanges:
+    changes: TransactionChanges = session.info.setdefault(SESSION_INFO_KEY, TransactionChanges())
+    return changes
+
+
+def iterate_tracked_rows(rows: Any) -> Iterator[tuple[Any, Source, Key]]:
+    for row in rows:
+        if source := SOURCES.get(getattr(row, "__table__", None)):
+            yield row, source, Key(source.kind, getattr(row, source.id_column))
+
+
+def record_flushed_rows(session: Session, _flush_context: Any) -> None:
+    def record_row(row: Any, source: Source, key: Key, *, is_deleted: bool = False) -> None:
+        changes = get_changes(session)
+        changes.changed.add(key)
+        if source.is_validated and not is_deleted:
+            changes.to_validate.add(key)
+        if source.access_owner:
+            changes.access_changed.add(Key(source.access_owner[0], getattr(row, source.access_owner[1])))
+
+    for row, source, key in iterate_tracked_rows(session.new):
+        record_row(row, source, key)
+        if source.id_column == "id":
+            get_changes(session).created.add(key)
+    for row, source, key in iterate_tracked_rows(session.deleted):
+        record_row(row, source, key, is_deleted=True)
+        if source.id_column == "id":
+            get_changes(session).deleted.add(key)
+    for row, source, key in iterate_tracked_rows(session.dirty):
+        state = sa.inspect(row)
+        columns = {name for name in state.mapper.column_attrs.keys() if state.attrs[name].history.has_changes()}  # noqa: SIM118
+        if source.id_column == "id" and "status" in columns:
+            columns.remove("status")
+            get_changes(session).status_changed.add(key)
+        if columns - IGNORED_COLUMNS:
+            record_row(row, source, key)
+        if key.kind == NETWORK and "admin_state_up" in columns:
+            get_changes(session).toggled_network_ids.add(key.id)
+
+
+def record_floating_ip_update(_resource: str, _event: str, _trigger: Any, payload: Any) -> None:
+    """Deleting a port disassociates its floating IPs with an UPDATE statement, which no flush sees."""
+    get_changes(payload.context.session).changed.add(Key(FLOATING_IP, payload.desired_state.id))
+
+
+def submit_changes(session: Session) -> None:
+    if session.in_nested_transaction():
+        return
+    session.flush()
+    changes: TransactionChanges | None = session.info.pop(SESSION_INFO_KEY, None)
+    if changes is None:
+        return
+    connection = session.connection()
+    # These changes have no status by which the caller could see that they are still queued.
+    if changes.access_changed - changes.created - changes.deleted and tables.get_variable(connection, tables.OUTAGE):
+        raise OutageError
+    to_validate = resolve_keys(connection, changes.to_validate, changes.created)
+    validation.validate_resources(connection, to_validate, changes.created)
+    changed = resolve_keys(connection, changes.changed, changes.created)
+    changed |= create_keys(PORT, reader.fetch_ids(connection, reader.PORTS_OF_NETWORKS, changes.toggled_network_ids))
+    changed |= create_keys(ROUTER, reader.fetch_ids(connection, reader.ROUTERS_OF_NETWORKS, changes.toggled_network_ids))
+    change_queue.add_keys(connection, change_queue.INTENT, changed)
+    change_queue.add_keys(connection, change_queue.STATUS, changes.status_changed - changed)
+
+
+def resolve_keys(connection: Connection, keys: set[Key], created_keys: set[Key]) -> set[Key]:
+    """Replaces each subnet by its network, and adds the router of each interface port."""
+    ids = group_ids(keys - created_keys)
+    network_keys = create_keys(NETWORK, reader.fetch_ids(connection, reader.NETWORKS_OF_SUBNETS, ids[SUBNET]))
+    router_keys = create_keys(ROUTER, reader.fetch_ids(connection, reader.ROUTERS_OF_PORTS, ids[PORT]))
+    return {key for key in keys if key.kind in KINDS and key.id} | network_keys | router_keys
+
+
+def discard_changes(session: Session, transaction: Any) -> None:
+    if transaction.parent is None:
+        session.info.pop(SESSION_INFO_KEY, None)

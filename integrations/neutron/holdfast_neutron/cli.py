@@ -1,0 +1,94 @@
+"""The command holdfast-neutron."""
+
+import sys
+from collections.abc import Sequence
+from typing import Any
+
+from oslo_config import cfg
+from oslo_db import exception as db_exception
+from oslo_db import options as db_options
+from sqlalchemy import exc as sqlalchemy_exceptions
+
+from holdfast_neutron import change_queue, comparison, config, rejections, synchronizer, tables
+from holdfast_neutron.client import RejectedError, UnavailableError
+from holdfast_neutron.deployment import Deployment, open_deployment
+from holdfast_neutron.difference import Difference
+
+EXIT_SUCCESS, EXIT_DIFFERENT, EXIT_FAILURE = 0, 1, 2
+# A confirmation reads each resource by itself. More differences than this are not from changes in progress.
+MAX_CONFIRMED_DIFFERENCES = 2000
+
+
+def print_differences(differences: Sequence[Difference], suffix: str) -> None:
+    for difference in sorted(differences, key=lambda difference: difference.key):
+        print(f"{difference.key.kind} {difference.key.id}: {difference.description}")
+    print(f"{len(differences)} {'difference' if len(differences) == 1 else 'differences'} {suffix}")
+
+
+def list_differences(deployment: Deployment) -> list[Difference]:
+    differences = list(comparison.find_differences(deployment))
+    if len(differences) > MAX_CONFIRMED_DIFFERENCES:
+        return differences
+    return comparison.confirm_differences(deployment, [difference.key for difference in differences])
+
+
+def run_diff(deployment: Deployment) -> int:
+    """Print the differences between Neutron and Holdfast. Exit with 1 if there are any."""
+    differences = list_differences(deployment)
+    print_differences(differences, "found")
+    return EXIT_DIFFERENT if differences else EXIT_SUCCESS
+
+
+def run_repair(deployment: Deployment) -> int:
+    """Make Holdfast's resources equal to Neutron's. Exit with 1 if Holdfast rejects some."""
+    differences = list(comparison.find_differences(deployment))
+    print_differences(differences, "to repair")
+    comparison.queue_repairs(deployment, [difference.key for difference in differences])
+    while synchronizer.synchronize_batch(deployment):
+        pass
+    return print_rejections(deployment)
+
+
+def print_rejections(deployment: Deployment) -> int:
+    with deployment.engine.begin() as connection:
+        rejected = rejections.read_rejections(connection)
+    for key, rejection in sorted(rejected.items()):
+        print(f"rejected: {key.kind} {key.id}: {rejection.message}")
+    return EXIT_DIFFERENT if rejected else EXIT_SUCCESS
+
+
+def run_status(deployment: Deployment) -> int:
+    """Print the queues, the workers and the rejected writes. Exit with 1 during an outage, or if writes are rejected."""
+    print(f"deployment: {deployment.id}")
+    with deployment.engine.begin() as connection:
+        for queue, lease_name in ((change_queue.INTENT, tables.INTENT_LEASE), (change_queue.STATUS, tables.STATUS_LEASE)):
+            holder = tables.get_variable(connection, lease_name).split()
+            print(f"{queue} worker: {f'process {holder[1]} on {holder[0]}' if holder else 'none'}")
+            print(f"{queue} queue: {change_queue.count_rows(connection, queue)}")
+        outage = tables.get_variable(connection, tables.OUTAGE)
+    print(f"outage: {outage or 'none'}")
+    return print_rejections(deployment) or (EXIT_DIFFERENT if outage else EXIT_SUCCESS)
+
+
+def add_commands(subparsers: Any) -> None:
+    for name, function in {"diff": run_diff, "repair": run_repair, "status": run_status}.items():
+        subparsers.add_parser(name, help=function.__doc__).set_defaults(run_command=function)
+
+
+def main() -> int:
+    cfg.CONF.register_cli_opt(cfg.SubCommandOpt("command", handler=add_commands))
+    db_options.set_defaults(cfg.CONF)
+    config.register_options()
+    try:
+        cfg.CONF(sys.argv[1:], project="neutron", prog="holdfast-neutron")
+        return int(cfg.CONF.command.run_command(open_deployment()))
+    except (
+        cfg.Error,
+        ValueError,
+        UnavailableError,
+        RejectedError,
+        db_exception.DBError,
+        sqlalchemy_exceptions.SQLAlchemyError,
+    ) as error:
+        print(f"holdfast-neutron: {error}", file=sys.stderr)
+        return EXIT_FAILURE

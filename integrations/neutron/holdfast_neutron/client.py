@@ -1,0 +1,121 @@
+"""A client of Holdfast's JSON API."""
+
+import json
+import ssl
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import urllib3
+
+JSON = dict[str, Any]
+
+CONNECT_TIMEOUT_SECONDS = 1
+GET_TIMEOUT_SECONDS = 3
+# Above the 5 s for which a controller queues a write or a listing.
+CALL_TIMEOUT_SECONDS = 10
+PAGE_SIZE = 5000
+HEADERS = {"Content-Type": "application/json"}
+# With these codes, the same request fails on every controller and has no effect.
+REJECTION_CODES = frozenset({"invalid_argument", "failed_precondition", "resource_exhausted", "not_found"})
+
+
+class UnavailableError(Exception):
+    """The call may succeed later. The outcome of a write is unknown."""
+
+
+class RejectedError(Exception):
+    """Holdfast rejected the content of the request."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class Client:
+    """Calls one controller until it fails, and then the next. Threads may share it."""
+
+    def __init__(self, endpoints: Sequence[str], ca_file: str, certificate_file: str, key_file: str) -> None:
+        """Raises OSError if a file does not load. Each new connection reads them again, so a renewal needs no restart."""
+        ssl.create_default_context(cafile=ca_file).load_cert_chain(certificate_file, key_file)
+        options = {"ca_certs": ca_file, "cert_file": certificate_file, "key_file": key_file, "maxsize": 4, "retries": False}
+        self._pools = [urllib3.connection_from_url(url, **options) for url in endpoints]
+        self._current_index = 0
+
+    def get_resource(self, kind: str, resource_id: str, *, include_status: bool = False) -> JSON:
+        """Returns the GetResponse, or {} if the resource does not exist."""
+        request = {"kind": kind, "id": resource_id, "include_status": include_status}
+        try:
+            return self._read("IntentService/Get", request, GET_TIMEOUT_SECONDS)
+        except RejectedError as error:
+            if error.code != "not_found":
+                raise
+            return {}
+
+    def list_pages(self, kind: str, labels: dict[str, str] | None = None) -> Iterator[JSON]:
+        request: JSON = {"kind": kind, "page_size": PAGE_SIZE} | ({"labels": labels} if labels else {})
+        while True:
+            page = self._read("IntentService/List", request, CALL_TIMEOUT_SECONDS)
+            yield page
+            if not page.get("next_page_token"):
+                return
+            request["page_token"] = page["next_page_token"]
+
+    def list_agents(self) -> list[JSON]:
+        return list(self._read("SwitchService/ListAgents", {}, CALL_TIMEOUT_SECONDS).get("agents", []))
+
+    def apply_operations(self, operations: Sequence[JSON]) -> int:
+        """Makes one attempt, and returns the version of the transaction."""
+        return int(self._call("IntentService/Apply", {"operations": operations}, CALL_TIMEOUT_SECONDS)["version"])
+
+    def watch_port_statuses(self, labels: dict[str, str]) -> Iterator[list[JSON]]:
+        """Yields all statuses and then their changes, at least once a second, until it raises UnavailableError."""
+        index = self._current_index
+        try:
+            response = self._send(index, "IntentService/WatchPortStatus", {"labels": labels}, CALL_TIMEOUT_SECONDS)
+            with response:
+                if response.status != 200:
+                    raise self._leave_controller(index, response.data.decode())
+                for line in response:
+                    message = json.loads(line)
+                    if "error" in message:
+                        raise self._leave_controller(index, message["error"])
+                    yield message.get("statuses", [])
+                    if self._current_index != index:
+                        # Another controller's Get can return an older status, whose change this stream has already sent.
+                        raise UnavailableError("the other calls have moved to another controller")
+        except (urllib3.exceptions.HTTPError, json.JSONDecodeError) as error:
+            raise self._leave_controller(index, error) from error
+        raise self._leave_controller(index, "the stream ended")
+
+    def _read(self, method: str, request: JSON, timeout_seconds: float) -> JSON:
+        errors = []
+        for _ in self._pools:
+            try:
+                return self._call(method, request, timeout_seconds)
+            except UnavailableError as error:
+                errors.append(str(error))
+        raise UnavailableError("; ".join(errors))
+
+    def _call(self, method: str, request: JSON, timeout_seconds: float) -> JSON:
+        index = self._current_index
+        try:
+            response = self._send(index, method, request, timeout_seconds)
+            body: JSON = json.loads(response.data)
+        except (urllib3.exceptions.HTTPError, json.JSONDecodeError) as error:
+            raise self._leave_controller(index, error) from error
+        if response.status == 200:
+            return body
+        is_refused = any(detail.get("type") == "holdfast.v1.Refused" for detail in body.get("details", []))
+        if body.get("code") in REJECTION_CODES and not is_refused:
+            raise RejectedError(body["code"], body.get("message", ""))
+        raise self._leave_controller(index, f"{body.get('code')}: {body.get('message')}")
+
+    def _send(self, index: int, method: str, request: JSON, timeout_seconds: float) -> Any:
+        timeout = urllib3.Timeout(connect=CONNECT_TIMEOUT_SECONDS, read=timeout_seconds)
+        body = json.dumps(request).encode()
+        return self._pools[index].urlopen("POST", f"/holdfast.v1.{method}", body, HEADERS, timeout=timeout, preload_content=False)
+
+    def _leave_controller(self, index: int, cause: object) -> UnavailableError:
+        if self._current_index == index:
+            self._current_index = (index + 1) % len(self._pools)
+        return UnavailableError(f"controller {self._pools[index].host}:{self._pools[index].port}: {cause}")

@@ -1,0 +1,74 @@
+"""Compares all of Neutron's database with Holdfast, one page at a time."""
+
+import time
+import uuid
+from collections.abc import Collection, Iterator
+
+import sqlalchemy as sa
+from oslo_log import log
+from sqlalchemy.engine import Connection
+
+from holdfast_neutron import change_queue, kinds, tables
+from holdfast_neutron.client import JSON, PAGE_SIZE
+from holdfast_neutron.deployment import Deployment
+from holdfast_neutron.difference import Difference, find_difference
+from holdfast_neutron.kinds import Key
+
+LOG = log.getLogger(__name__)
+
+
+def find_differences(deployment: Deployment) -> Iterator[Difference]:
+    """Yields each lasting difference, and possibly those of changes in progress."""
+    for kind in kinds.KINDS:
+        with deployment.engine.begin() as connection:
+            unlisted_ids = set(connection.execute(sa.select(kinds.KINDS[kind].table.c.id)).scalars())
+        for page in deployment.client.list_pages(kind):
+            resources = {resource[kind]["id"]: resource for resource in page.get("resources", [])}
+            unlisted_ids -= resources.keys()
+            yield from compare_page(deployment, kind, resources.keys(), resources)
+        ids = sorted(unlisted_ids)
+        for start in range(0, len(ids), PAGE_SIZE):
+            yield from compare_page(deployment, kind, ids[start : start + PAGE_SIZE], {})
+
+
+def compare_page(deployment: Deployment, kind: str, ids: Collection[str], resources: dict[str, JSON]) -> Iterator[Difference]:
+    with deployment.engine.begin() as connection:
+        records = kinds.KINDS[kind].load_records(connection, ids)
+    labels = deployment.owner_labels
+    for resource_id in ids:
+        if difference := find_difference(Key(kind, resource_id), records.get(resource_id), resources.get(resource_id), labels):
+            yield difference
+
+
+def confirm_differences(deployment: Deployment, keys: Collection[Key]) -> list[Difference]:
+    """Compares keys again, and marks the differences that a queued change explains."""
+    with deployment.engine.begin() as connection:
+        queued_keys = set(change_queue.read_keys(connection, change_queue.INTENT).values())
+        records = kinds.load_records(connection, keys)
+    return [
+        difference._replace(description=f"{difference.description} (queued)") if difference.key in queued_keys else difference
+        for difference in deployment.fetch_differences(keys, records)
+    ]
+
+
+def queue_repairs(deployment: Deployment, keys: Collection[Key]) -> None:
+    """The synchronizer compares each key again before it writes, so a stale difference is harmless."""
+    with deployment.engine.begin() as connection:
+        change_queue.add_keys(connection, change_queue.INTENT, keys)
+
+
+def request_comparison(connection: Connection) -> None:
+    """The nonce keeps a comparison that is in progress from counting."""
+    tables.set_variable(connection, tables.COMPARED_AT, f"0 {uuid.uuid4()}")
+
+
+def repair_if_due(deployment: Deployment, interval_seconds: float) -> None:
+    with deployment.engine.begin() as connection:
+        compared_at = tables.get_variable(connection, tables.COMPARED_AT)
+    if abs(time.time() - float(compared_at.split()[0])) < interval_seconds:
+        return
+    keys = [difference.key for difference in find_differences(deployment)]
+    queue_repairs(deployment, keys)
+    LOG.info("Compared Neutron with Holdfast, and queued %d differences", len(keys))
+    with deployment.engine.begin() as connection:
+        tables.replace_variable(connection, tables.COMPARED_AT, compared_at, str(time.time()))

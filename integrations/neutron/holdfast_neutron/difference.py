@@ -1,0 +1,71 @@
+"""Compares the translation of one Neutron record with Holdfast's resource."""
+
+from typing import Any, NamedTuple
+
+from holdfast_neutron.client import JSON
+from holdfast_neutron.errors import UnsupportedError
+from holdfast_neutron.kinds import KINDS, Key
+
+OWNER_LABEL = "neutron"
+# For these, 0 differs from an omitted field.
+OPTIONAL_FIELDS = frozenset({"icmp_type", "icmp_code"})
+ORDERED_FIELDS = frozenset({"dns_servers"})
+
+
+class Difference(NamedTuple):
+    key: Key
+    description: str
+    # The operation that removes the difference, or None if no write can.
+    operation: JSON | None
+
+
+def normalize_fields(fields: JSON) -> JSON:
+    """Omits the zero values, as Holdfast's responses do, and sorts the lists whose order means nothing."""
+    result: JSON = {}
+    for name, value in sorted(fields.items()):
+        if isinstance(value, dict):
+            result[name] = normalize_fields(value)
+        elif isinstance(value, list) and value:
+            elements = [normalize_fields(element) if isinstance(element, dict) else element for element in value]
+            result[name] = elements if name in ORDERED_FIELDS else sorted(elements, key=str)
+        elif value or name in OPTIONAL_FIELDS:
+            result[name] = value
+    return result
+
+
+def find_difference(key: Key, record: Any | None, resource: JSON | None, owner_labels: dict[str, str]) -> Difference | None:
+    """record is Neutron's, and resource is Holdfast's Resource message. None means that there is none."""
+    try:
+        fields = None if record is None else KINDS[key.kind].translate_record(record)
+    except UnsupportedError as error:
+        return Difference(key, str(error), None)
+    desired = None if fields is None else {"id": key.id, "labels": owner_labels, **fields}
+    if resource is None:
+        return (
+            None
+            if desired is None
+            else Difference(key, "missing in Holdfast", {"put": {key.kind: desired}, "expected_version": 0})
+        )
+    actual = resource[key.kind]
+    if actual == desired:
+        return None
+    if actual.get("labels", {}).get(OWNER_LABEL) != owner_labels[OWNER_LABEL]:
+        label = f"{OWNER_LABEL}={owner_labels[OWNER_LABEL]}"
+        return (
+            None
+            if desired is None
+            else Difference(key, f"Holdfast has a resource with this ID, but without the label {label}", None)
+        )
+    # With expected_version, the check of the label above holds when the operation is applied.
+    precondition = {"expected_version": resource["version"]}
+    if desired is None:
+        return Difference(key, "absent from Neutron", {"delete": key._asdict(), **precondition})
+    normal_desired, normal_actual = normalize_fields(desired), normalize_fields(actual)
+    if normal_desired == normal_actual:
+        return None
+    names = sorted(name for name in {*normal_desired, *normal_actual} if normal_desired.get(name) != normal_actual.get(name))
+    description = "; ".join(f"{name} is {normal_actual.get(name)!r}, expected {normal_desired.get(name)!r}" for name in names)
+    if "ips" in desired:
+        # DHCP offers a port's first IP, so adding an address must not move that one.
+        desired["ips"] = sorted(desired["ips"], key=lambda ip: ip not in actual.get("ips", [])[:1])
+    return Difference(key, description, {"put": {key.kind: desired}, **precondition})

@@ -1,0 +1,65 @@
+"""Registers the hypervisors whose agents have connected, and tells the API workers which ones exist."""
+
+import sqlalchemy as sa
+from oslo_log import log
+
+from holdfast_neutron import change_queue, kinds, reader, tables
+from holdfast_neutron.client import JSON, RejectedError
+from holdfast_neutron.deployment import Deployment
+
+LOG = log.getLogger(__name__)
+HYPERVISOR = "hypervisor"
+
+
+def plan_registration(agent: JSON, resource: JSON | None, owner_labels: dict[str, str]) -> JSON | None:
+    """Returns the operation that registers agent or follows its --tunnel-ip. resource is its hypervisor, if any."""
+    tunnel_ip = agent.get("reported_tunnel_ip")
+    if not tunnel_ip or agent.get("duplicate"):
+        return None
+    hypervisor = resource[HYPERVISOR] if resource else {"id": agent["hypervisor"], "labels": owner_labels}
+    if hypervisor.get("tunnel_ip") == tunnel_ip or not owner_labels.items() <= hypervisor.get("labels", {}).items():
+        return None
+    return {
+        "put": {HYPERVISOR: hypervisor | {"tunnel_ip": tunnel_ip}},
+        "expected_version": resource["version"] if resource else 0,
+    }
+
+
+class HypervisorRegistrar:
+    def __init__(self, deployment: Deployment) -> None:
+        self._deployment = deployment
+        self._logged_errors: dict[str, str] = {}
+
+    def synchronize_hypervisors(self) -> None:
+        client = self._deployment.client
+        pages = client.list_pages(HYPERVISOR)
+        resources = {resource[HYPERVISOR]["id"]: resource for page in pages for resource in page.get("resources", [])}
+        ids = set(resources)
+        for agent in client.list_agents():
+            hypervisor_id = agent["hypervisor"]
+            operation = plan_registration(agent, resources.get(hypervisor_id), self._deployment.owner_labels)
+            if operation and self._register_hypervisor(hypervisor_id, operation):
+                ids.add(hypervisor_id)
+        self._store_ids(ids)
+
+    def _register_hypervisor(self, hypervisor_id: str, operation: JSON) -> bool:
+        try:
+            self._deployment.client.apply_operations([operation])
+        except RejectedError as error:
+            if self._logged_errors.get(hypervisor_id) != str(error):
+                self._logged_errors[hypervisor_id] = str(error)
+                LOG.error("Cannot register hypervisor %s: %s", hypervisor_id, error)
+            return False
+        LOG.info("Registered hypervisor %s with tunnel_ip %s", hypervisor_id, operation["put"][HYPERVISOR]["tunnel_ip"])
+        return True
+
+    def _store_ids(self, ids: set[str]) -> None:
+        table = tables.hypervisors
+        with self._deployment.engine.begin() as connection:
+            stored_ids = set(connection.execute(sa.select(table.c.id)).scalars())
+            if removed_ids := stored_ids - ids:
+                connection.execute(table.delete().where(table.c.id.in_(removed_ids)))
+            if added_ids := ids - stored_ids:
+                connection.execute(table.insert(), [{"id": hypervisor_id} for hypervisor_id in added_ids])
+            port_ids = reader.fetch_ids(connection, reader.PORTS_OF_HOSTS, removed_ids | added_ids)
+            change_queue.add_keys(connection, change_queue.INTENT, kinds.create_keys(kinds.PORT, port_ids))

@@ -1,0 +1,194 @@
+"""Reads records from Neutron's tables.
+
+The plugins' get_* methods build ORM objects with all their relationships, which is too slow
+for a full comparison, and for a check in every transaction. Each load_* function returns the
+records that exist, by ID.
+"""
+
+import json
+from collections.abc import Collection
+from typing import Any
+
+import sqlalchemy as sa
+from neutron.db.migration.models import head
+from neutron_lib import constants
+from sqlalchemy.engine import Connection
+
+from holdfast_neutron import records
+from holdfast_neutron.tables import hypervisors
+
+TABLES = head.get_metadata().tables
+networks, subnets, segments = TABLES["networks"], TABLES["subnets"], TABLES["networksegments"]
+external_networks, name_servers, subnet_routes = TABLES["externalnetworks"], TABLES["dnsnameservers"], TABLES["subnetroutes"]
+ports, allocations, pairs = TABLES["ports"], TABLES["ipallocations"], TABLES["allowedaddresspairs"]
+bindings, port_security = TABLES["ml2_port_bindings"], TABLES["portsecuritybindings"]
+groups, rules, memberships = TABLES["securitygroups"], TABLES["securitygrouprules"], TABLES["securitygroupportbindings"]
+routers, router_ports, router_routes = TABLES["routers"], TABLES["routerports"], TABLES["routerroutes"]
+floating_ips = TABLES["floatingips"]
+
+IDS = sa.bindparam("ids", expanding=True)
+IS_INTERFACE = ports.c.device_owner == constants.DEVICE_OWNER_ROUTER_INTF
+IS_ENABLED = sa.and_(ports.c.admin_state_up, networks.c.admin_state_up)
+PORTS_WITH_NETWORKS = ports.join(networks, networks.c.id == ports.c.network_id)
+
+
+def select_columns(table: Any, names: str, *further_columns: Any) -> Any:
+    return sa.select(*(table.c[name] for name in names.split()), *further_columns)
+
+
+def fetch_rows(connection: Connection, statement: Any, ids: Collection[str]) -> list[Any]:
+    return list(connection.execute(statement, {"ids": list(ids)}).all()) if ids else []
+
+
+def fetch_ids(connection: Connection, statement: Any, ids: Collection[str]) -> set[str]:
+    return {row[0] for row in fetch_rows(connection, statement, ids)}
+
+
+NETWORK_ROWS = (
+    select_columns(networks, "id project_id status mtu", external_networks.c.network_id.isnot(None))
+    .select_from(networks.outerjoin(external_networks))
+    .where(networks.c.id.in_(IDS))
+)
+SEGMENT_ROWS = select_columns(segments, "network_id network_type physical_network segmentation_id").where(
+    segments.c.network_id.in_(IDS)
+)
+SUBNET_ROWS = select_columns(subnets, "network_id id cidr gateway_ip enable_dhcp").where(subnets.c.network_id.in_(IDS))
+NAME_SERVER_ROWS = (
+    select_columns(name_servers, "subnet_id address").where(name_servers.c.subnet_id.in_(IDS)).order_by(name_servers.c.order)
+)
+HOST_ROUTE_ROWS = select_columns(subnet_routes, "subnet_id destination nexthop").where(subnet_routes.c.subnet_id.in_(IDS))
+
+
+def load_networks(connection: Connection, ids: Collection[str]) -> dict[str, records.Network]:
+    result = {row[0]: records.Network(*row) for row in fetch_rows(connection, NETWORK_ROWS, ids)}
+    for network_id, *values in fetch_rows(connection, SEGMENT_ROWS, result):
+        result[network_id].segments.append(records.Segment(*values))
+    subnets_by_id = {}
+    for network_id, *values in fetch_rows(connection, SUBNET_ROWS, result):
+        subnet = subnets_by_id[values[0]] = records.Subnet(*values)
+        result[network_id].subnets.append(subnet)
+    for subnet_id, address in fetch_rows(connection, NAME_SERVER_ROWS, subnets_by_id):
+        subnets_by_id[subnet_id].dns_nameservers.append(address)
+    for subnet_id, *values in fetch_rows(connection, HOST_ROUTE_ROWS, subnets_by_id):
+        subnets_by_id[subnet_id].host_routes.append(records.Route(*values))
+    return result
+
+
+PORT_ROWS = (
+    sa.select(
+        *(ports.c.id, ports.c.network_id, networks.c.project_id, ports.c.mac_address, ports.c.device_owner, ports.c.status),
+        IS_ENABLED,
+        # Without the extension driver port_security, no port has a row.
+        sa.func.coalesce(port_security.c.port_security_enabled, True),
+    )
+    .select_from(PORTS_WITH_NETWORKS.outerjoin(port_security, port_security.c.port_id == ports.c.id))
+    .where(ports.c.id.in_(IDS))
+)
+ALLOCATION_ROWS = select_columns(allocations, "port_id ip_address").where(allocations.c.port_id.in_(IDS))
+PAIR_ROWS = select_columns(pairs, "port_id ip_address mac_address").where(pairs.c.port_id.in_(IDS))
+MEMBERSHIP_ROWS = (
+    select_columns(memberships, "port_id security_group_id", groups.c.project_id)
+    .select_from(memberships.join(groups))
+    .where(memberships.c.port_id.in_(IDS))
+)
+BINDING_ROWS = select_columns(bindings, "port_id host vnic_type vif_type profile").where(
+    bindings.c.port_id.in_(IDS), bindings.c.status == constants.ACTIVE, bindings.c.host != ""
+)
+REGISTERED_HOSTS = sa.select(hypervisors.c.id).where(hypervisors.c.id.in_(IDS))
+
+
+def load_ports(connection: Connection, ids: Collection[str]) -> dict[str, records.Port]:
+    result = {row[0]: records.Port(*row) for row in fetch_rows(connection, PORT_ROWS, ids)}
+    for port_id, ip_address in fetch_rows(connection, ALLOCATION_ROWS, result):
+        result[port_id].ip_addresses.append(ip_address)
+    for port_id, *values in fetch_rows(connection, PAIR_ROWS, result):
+        result[port_id].address_pairs.append(records.AddressPair(*values))
+    for port_id, group_id, project_id in fetch_rows(connection, MEMBERSHIP_ROWS, result):
+        result[port_id].group_projects[group_id] = project_id
+    for port_id, binding in load_bindings(connection, result).items():
+        result[port_id].binding = binding
+    return result
+
+
+def load_bindings(connection: Connection, ids: Collection[str], *, for_update: bool = False) -> dict[str, records.Binding]:
+    rows = fetch_rows(connection, BINDING_ROWS.with_for_update() if for_update else BINDING_ROWS, ids)
+    targets = {row.port_id: str(json.loads(row.profile).get("migrating_to") or "") for row in rows if row.profile}
+    # MariaDB ignores letter case, and Holdfast does not. The tests for membership below are exact.
+    registered = fetch_ids(connection, REGISTERED_HOSTS, {row.host for row in rows}.union(targets.values()))
+    result = {}
+    for port_id, host, vnic_type, vif_type, _ in rows:
+        target = targets.get(port_id, "")
+        target = "" if target == host else target
+        result[port_id] = records.Binding(host, vnic_type, vif_type, target, host in registered, target in registered)
+    return result
+
+
+GROUP_ROWS = select_columns(groups, "id project_id stateful").where(groups.c.id.in_(IDS))
+
+
+def load_security_groups(connection: Connection, ids: Collection[str]) -> dict[str, records.SecurityGroup]:
+    return {row[0]: records.SecurityGroup(*row) for row in fetch_rows(connection, GROUP_ROWS, ids)}
+
+
+remote_groups = groups.alias()
+RULE_ROWS = (
+    sa.select(
+        *(rules.c.id, rules.c.security_group_id, groups.c.project_id, rules.c.direction, rules.c.ethertype, rules.c.protocol),
+        *(rules.c.port_range_min, rules.c.port_range_max, rules.c.remote_ip_prefix, rules.c.remote_group_id),
+        *(remote_groups.c.project_id, rules.c.remote_address_group_id),
+    )
+    .join_from(rules, groups, groups.c.id == rules.c.security_group_id)
+    .outerjoin(remote_groups, remote_groups.c.id == rules.c.remote_group_id)
+    .where(rules.c.id.in_(IDS))
+)
+
+
+def load_security_rules(connection: Connection, ids: Collection[str]) -> dict[str, records.SecurityRule]:
+    return {row[0]: records.SecurityRule(*row) for row in fetch_rows(connection, RULE_ROWS, ids)}
+
+
+ROUTER_ROWS = select_columns(routers, "id project_id status admin_state_up gw_port_id enable_snat").where(routers.c.id.in_(IDS))
+INTERFACE_ROWS = (
+    sa.select(
+        *(router_ports.c.router_id, ports.c.id, ports.c.network_id, allocations.c.ip_address, ports.c.mac_address),
+        *(ports.c.status, IS_ENABLED),
+    )
+    .select_from(PORTS_WITH_NETWORKS.join(router_ports).join(allocations, allocations.c.port_id == ports.c.id))
+    .where(router_ports.c.router_id.in_(IDS), IS_INTERFACE)
+    .order_by(ports.c.standard_attr_id)
+)
+ROUTE_ROWS = select_columns(router_routes, "router_id destination nexthop").where(router_routes.c.router_id.in_(IDS))
+
+
+def load_routers(connection: Connection, ids: Collection[str]) -> dict[str, records.Router]:
+    result = {row[0]: records.Router(*row) for row in fetch_rows(connection, ROUTER_ROWS, ids)}
+    for router_id, *values in fetch_rows(connection, INTERFACE_ROWS, result):
+        result[router_id].interfaces.append(records.RouterInterface(*values))
+    for router_id, *values in fetch_rows(connection, ROUTE_ROWS, result):
+        result[router_id].routes.append(records.Route(*values))
+    return result
+
+
+FLOATING_IP_ROWS = (
+    select_columns(floating_ips, "id status floating_network_id floating_ip_address fixed_port_id fixed_ip_address")
+    .add_columns(ports.c.status, routers.c.admin_state_up)
+    .outerjoin_from(floating_ips, ports, ports.c.id == floating_ips.c.fixed_port_id)
+    .outerjoin(routers, routers.c.id == floating_ips.c.router_id)
+    .where(floating_ips.c.id.in_(IDS))
+)
+
+
+def load_floating_ips(connection: Connection, ids: Collection[str]) -> dict[str, records.FloatingIP]:
+    return {row[0]: records.FloatingIP(*row) for row in fetch_rows(connection, FLOATING_IP_ROWS, ids)}
+
+
+# Statements for fetch_ids.
+NETWORKS_OF_SUBNETS = sa.select(subnets.c.network_id).where(subnets.c.id.in_(IDS))
+PORTS_OF_NETWORKS = sa.select(ports.c.id).where(ports.c.network_id.in_(IDS))
+PORTS_OF_HOSTS = sa.select(bindings.c.port_id).where(bindings.c.host.in_(IDS))
+ROUTERS_OF_PORTS = sa.select(router_ports.c.router_id).where(router_ports.c.port_id.in_(IDS))
+ROUTERS_OF_NETWORKS = (
+    sa.select(router_ports.c.router_id).select_from(router_ports.join(ports)).where(ports.c.network_id.in_(IDS), IS_INTERFACE)
+)
+FLOATING_IPS_OF_PORTS = sa.select(floating_ips.c.id).where(floating_ips.c.fixed_port_id.in_(IDS))
+FLOATING_IPS_OF_ROUTERS = sa.select(floating_ips.c.id).where(floating_ips.c.router_id.in_(IDS))

@@ -1,0 +1,140 @@
+"""The parts of Neutron's database that the intent and the statuses depend on."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from neutron_lib import constants
+from neutron_lib.api.definitions import portbindings
+
+
+class Route(NamedTuple):
+    destination: str
+    next_hop: str
+
+
+class Segment(NamedTuple):
+    network_type: str
+    physical_network: str | None = None
+    segmentation_id: int | None = None
+
+
+class AddressPair(NamedTuple):
+    ip_address: str
+    mac_address: str
+
+
+@dataclass(slots=True)
+class Subnet:
+    id: str
+    cidr: str
+    gateway_ip: str | None
+    enable_dhcp: bool
+    dns_nameservers: list[str] = field(default_factory=list)
+    host_routes: list[Route] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class Network:
+    id: str
+    project_id: str | None
+    status: str
+    mtu: int
+    is_external: bool
+    segments: list[Segment] = field(default_factory=list)
+    subnets: list[Subnet] = field(default_factory=list)
+
+    @property
+    def is_provider(self) -> bool:
+        return any(segment.network_type != constants.TYPE_GENEVE for segment in self.segments)
+
+
+@dataclass(slots=True, frozen=True)
+class Binding:
+    """A port's active binding."""
+
+    host: str = ""
+    vnic_type: str = portbindings.VNIC_NORMAL
+    vif_type: str = portbindings.VIF_TYPE_UNBOUND
+    migrating_to: str = ""
+    # Whether Holdfast has hypervisors with these two names.
+    is_host_registered: bool = False
+    is_target_registered: bool = False
+
+
+@dataclass(slots=True)
+class Port:
+    id: str
+    network_id: str
+    network_project_id: str | None
+    mac_address: str
+    device_owner: str
+    status: str
+    # The admin_state_up of both the port and its network.
+    is_enabled: bool
+    port_security_enabled: bool
+    binding: Binding = field(default_factory=Binding)
+    ip_addresses: list[str] = field(default_factory=list)
+    address_pairs: list[AddressPair] = field(default_factory=list)
+    # The project of each security group, by the group's ID.
+    group_projects: dict[str, str | None] = field(default_factory=dict)
+
+
+@dataclass(slots=True)
+class SecurityGroup:
+    id: str
+    project_id: str | None
+    stateful: bool
+
+
+@dataclass(slots=True)
+class SecurityRule:
+    id: str
+    security_group_id: str
+    project_id: str | None
+    direction: str
+    ethertype: str
+    protocol: str | None = None
+    port_range_min: int | None = None
+    port_range_max: int | None = None
+    remote_ip_prefix: str | None = None
+    remote_group_id: str | None = None
+    remote_project_id: str | None = None
+    remote_address_group_id: str | None = None
+
+
+@dataclass(slots=True)
+class RouterInterface:
+    """One address of an interface port."""
+
+    port_id: str
+    network_id: str
+    ip_address: str
+    mac_address: str
+    status: str
+    # The admin_state_up of both the port and its network.
+    is_enabled: bool
+
+
+@dataclass(slots=True)
+class Router:
+    id: str
+    project_id: str | None
+    status: str
+    admin_state_up: bool
+    gateway_port_id: str | None
+    enable_snat: bool
+    # Ordered by the creation of their ports.
+    interfaces: list[RouterInterface] = field(default_factory=list)
+    routes: list[Route] = field(default_factory=list)
+
+
+@dataclass(slots=True)
+class FloatingIP:
+    id: str
+    status: str
+    network_id: str
+    ip_address: str
+    port_id: str | None = None
+    port_ip_address: str | None = None
+    port_status: str | None = None
+    router_admin_state_up: bool | None = None

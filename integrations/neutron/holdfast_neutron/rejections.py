@@ -1,0 +1,49 @@
+"""The resources that could not be written. They are retried without delaying the others."""
+
+import time
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+import sqlalchemy as sa
+from sqlalchemy.engine import Connection
+
+from holdfast_neutron.kinds import Key
+from holdfast_neutron.tables import rejections
+
+MAX_RETRY_DELAY_SECONDS = 30
+
+
+class Rejection(NamedTuple):
+    message: str
+    attempt_count: int
+
+    @property
+    def is_persistent(self) -> bool:
+        """A first rejection may only mean that a resource on which this one depends is in the next batch."""
+        return self.attempt_count > 1
+
+
+def read_rejections(connection: Connection, keys: Collection[Key] | None = None) -> dict[Key, Rejection]:
+    statement = sa.select(rejections)
+    if keys is not None:
+        statement = statement.where(rejections.c.resource_id.in_([key.id for key in keys]))
+    return {Key(row.kind, row.resource_id): Rejection(row.message, row.attempt_count) for row in connection.execute(statement)}
+
+
+def list_keys_to_retry(connection: Connection, limit: int) -> list[Key]:
+    """Once one key is due, the others accompany it: two ports that exchange addresses succeed only together."""
+    statement = sa.select(rejections.c.kind, rejections.c.resource_id, rejections.c.retry_at)
+    rows = connection.execute(statement.order_by(rejections.c.retry_at).limit(limit)).all()
+    return [Key(row.kind, row.resource_id) for row in rows] if rows and rows[0].retry_at <= time.time() else []
+
+
+def record_outcomes(connection: Connection, keys: Collection[Key], messages: Mapping[Key, str]) -> None:
+    """Those of keys that have no message were written."""
+    previous = read_rejections(connection, keys)
+    for key in previous.keys() & set(keys):
+        connection.execute(rejections.delete().where(rejections.c.kind == key.kind, rejections.c.resource_id == key.id))
+    for key, message in messages.items():
+        attempt_count = previous[key].attempt_count + 1 if key in previous else 1
+        retry_at = int(time.time()) + 1 + min(attempt_count**2, MAX_RETRY_DELAY_SECONDS)
+        row = {"kind": key.kind, "resource_id": key.id, "message": message, "attempt_count": attempt_count, "retry_at": retry_at}
+        connection.execute(rejections.insert(), row)

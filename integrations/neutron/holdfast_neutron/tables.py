@@ -1,0 +1,82 @@
+"""The driver's own tables in Neutron's database."""
+
+import contextlib
+import uuid
+from typing import Any
+
+import sqlalchemy as sa
+from neutron_lib.db import api as db_api
+from oslo_db import exception as db_exception
+from sqlalchemy.engine import Connection, Engine
+
+METADATA = sa.MetaData()
+
+
+def define_table(name: str, *columns: Any) -> Any:
+    return sa.Table(name, METADATA, *columns, mysql_engine="InnoDB", mysql_charset="utf8mb4")
+
+
+# The resources whose intent or status may be outdated: see change_queue.py.
+changes = define_table(
+    "holdfast_changes",
+    sa.Column("queue", sa.String(16), nullable=False),
+    sa.Column("sequence", sa.BigInteger().with_variant(sa.Integer, "sqlite"), primary_key=True),
+    sa.Column("kind", sa.String(32), nullable=False),
+    sa.Column("resource_id", sa.String(255), nullable=False),
+)
+# The resources whose last write failed, and is retried.
+rejections = define_table(
+    "holdfast_rejections",
+    sa.Column("resource_id", sa.String(255), primary_key=True),
+    sa.Column("kind", sa.String(32), primary_key=True),
+    sa.Column("message", sa.Text, nullable=False),
+    sa.Column("attempt_count", sa.Integer, nullable=False),
+    sa.Column("retry_at", sa.BigInteger, nullable=False),
+)
+# A copy of the IDs of Holdfast's hypervisors, so that binding a port needs no controller.
+hypervisors = define_table("holdfast_hypervisors", sa.Column("id", sa.String(255), primary_key=True))
+variables = define_table(
+    "holdfast_variables",
+    sa.Column("name", sa.String(64), primary_key=True),
+    sa.Column("value", sa.Text, nullable=False),
+)
+
+# The value of the label that marks this database's resources in Holdfast.
+DEPLOYMENT_ID = "deployment_id"
+# Why Holdfast accepts no writes, or the empty string.
+OUTAGE = "outage"
+INTENT_LEASE, STATUS_LEASE = "intent_lease", "status_lease"
+# The version of the last write that is known to have succeeded.
+FENCE_VERSION = "fence_version"
+# The Unix time of the last full comparison, and optionally a nonce.
+COMPARED_AT = "compared_at"
+INITIAL_VALUES = {OUTAGE: "", INTENT_LEASE: "", STATUS_LEASE: "", FENCE_VERSION: "0", COMPARED_AT: "0"}
+
+
+def get_engine() -> Engine:
+    """Returns an engine whose transactions each read one snapshot."""
+    engine = db_api.get_context_manager().writer.get_engine()
+    return engine if engine.name == "sqlite" else engine.execution_options(isolation_level="REPEATABLE READ")
+
+
+def create_tables(engine: Engine) -> None:
+    """Several servers may call it at once."""
+    for table in METADATA.sorted_tables:
+        with engine.begin() as connection:
+            connection.execute(sa.schema.CreateTable(table, if_not_exists=True))
+    for name, value in {DEPLOYMENT_ID: str(uuid.uuid4()), **INITIAL_VALUES}.items():
+        with contextlib.suppress(db_exception.DBDuplicateEntry), engine.begin() as connection:
+            connection.execute(variables.insert().values(name=name, value=value))
+
+
+def get_variable(connection: Connection, name: str) -> str:
+    return str(connection.execute(sa.select(variables.c.value).where(variables.c.name == name)).scalar_one())
+
+
+def set_variable(connection: Connection, name: str, value: str) -> None:
+    connection.execute(variables.update().where(variables.c.name == name).values(value=value))
+
+
+def replace_variable(connection: Connection, name: str, expected_value: str, value: str) -> bool:
+    statement = variables.update().where(variables.c.name == name, variables.c.value == expected_value).values(value=value)
+    return bool(connection.execute(statement).rowcount)

@@ -1,0 +1,82 @@
+"""Resources that are created through Neutron's API forward real packets."""
+
+from testbed.cloud import Project
+from testbed.hypervisor import PHYSICAL_GATEWAY
+from testbed.processes import wait_until
+
+
+def wait_for_drop(source, address):
+    wait_until(f"{source.name} no longer reaches {address}", lambda: not source.can_ping(address))
+
+
+def test_hypervisors_register_with_their_tunnel_ips(cloud):
+    for hypervisor in cloud.hypervisors:
+        assert cloud.cluster.find_resource("hypervisor", hypervisor.name)["tunnel_ip"] == hypervisor.tunnel_ip
+
+
+def test_default_tenant(cloud, neutron, project):
+    subnets = [project.create_subnet(cidr) for cidr in ("10.0.1.0/24", "10.0.2.0/24")]
+    router = project.create_resource("router", external_gateway_info={"network_id": cloud.external_network["id"]})
+    assert router["external_gateway_info"]["enable_snat"] is False
+    interfaces = [project.add_interface(router, subnet_id=subnet["id"]) for subnet in subnets]
+    web = project.boot_guest(subnets[0], cloud.hypervisors[0])
+    peer = project.boot_guest(subnets[0], cloud.hypervisors[1])
+    database = project.boot_guest(subnets[1], cloud.hypervisors[1])
+    assert "mtu 1450" in web.run_command("ip link show eth0").stdout
+    for address in (peer.address, subnets[0]["gateway_ip"], database.address):
+        web.wait_for_ping(address)
+    for interface in interfaces:
+        neutron.wait_for_status("port", {"id": interface["port_id"]}, "ACTIVE")
+
+    floating_ip = project.create_resource("floatingip", floating_network_id=cloud.external_network["id"], port_id=web.port["id"])
+    public_address = floating_ip["floating_ip_address"]
+    neutron.wait_for_status("floatingip", floating_ip, "ACTIVE")
+    web.wait_for_ping(PHYSICAL_GATEWAY)
+    assert not cloud.physical_machine.can_ping(public_address), "the default group admits only its members"
+    rule = project.create_rule({"id": web.port["security_groups"][0]}, protocol="icmp", remote_ip_prefix="198.51.100.7/24")
+    cloud.physical_machine.wait_for_ping(public_address)
+    neutron.delete_resource("security_group_rule", rule)
+    wait_for_drop(cloud.physical_machine, public_address)
+
+    neutron.update_resource("router", router, admin_state_up=False)
+    wait_for_drop(web, database.address)
+    neutron.wait_for_status("floatingip", floating_ip, "DOWN")
+    neutron.update_resource("router", router, admin_state_up=True)
+    web.wait_for_ping(database.address)
+    neutron.wait_for_status("floatingip", floating_ip, "ACTIVE")
+
+    neutron.delete_resource("port", web.port)
+    wait_until("the port is gone", lambda: cloud.cluster.find_resource("port", web.port["id"]) is None)
+    neutron.wait_for_status("floatingip", floating_ip, "DOWN")
+    cloud.assert_no_drift()
+
+    neutron.delete_resource("floatingip", floating_ip)
+    for guest in (peer, database):
+        neutron.delete_resource("port", guest.port)
+    for subnet in subnets:
+        neutron.call_api("PUT", f"routers/{router['id']}/remove_router_interface", {"subnet_id": subnet["id"]})
+        neutron.delete_resource("network", {"id": subnet["network_id"]})
+    neutron.delete_resource("router", router)
+
+
+def test_port_of_another_project_in_a_provider_network(cloud, project):
+    guest = project.boot_guest({"network_id": cloud.external_network["id"]}, cloud.hypervisors[1])
+    guest.wait_for_ping(PHYSICAL_GATEWAY)
+    assert cloud.cluster.find_resource("port", guest.port["id"])["tenant"] == project.id
+
+
+def test_groups_separate_projects_until_port_security_is_off(cloud, neutron, project):
+    subnet = project.create_subnet("10.0.1.0/24")
+    owner = project.boot_guest(subnet, cloud.hypervisors[0])
+    visitor = Project(cloud).boot_guest(subnet, cloud.hypervisors[1])
+    assert not owner.can_ping(visitor.address)
+    neutron.update_resource("port", visitor.port, port_security_enabled=False, security_groups=[])
+    owner.wait_for_ping(visitor.address)
+
+    for kind, resource in (("port", visitor.port), ("network", {"id": subnet["network_id"]})):
+        neutron.update_resource(kind, resource, admin_state_up=False)
+        neutron.wait_for_status("port", visitor.port, "DOWN")
+        wait_for_drop(owner, visitor.address)
+        neutron.update_resource(kind, resource, admin_state_up=True)
+        neutron.wait_for_status("port", visitor.port, "ACTIVE")
+        owner.wait_for_ping(visitor.address)

@@ -1,0 +1,131 @@
+"""Each state that Neutron accepts is either refused before its commit, or enforced."""
+
+import pytest
+
+from testbed.cloud import Project
+from testbed.hypervisor import PHYSICAL_NETWORK
+from testbed.neutron_server import ApiError
+
+
+def assert_refused(message, function, *arguments, **fields):
+    with pytest.raises(ApiError, match=message) as caught:
+        function(*arguments, **fields)
+    assert caught.value.status == 400
+
+
+def test_unsupported_subnets(neutron, project):
+    network = project.create_resource("network")
+    assert_refused("support IPv6: cidr is 2001:db8::/64", project.create_subnet, "2001:db8::/64", network, ip_version=6)
+    assert_refused("gateway_ip is 10.8.0.1", project.create_subnet, "10.0.1.0/24", network, gateway_ip="10.8.0.1")
+    subnet = project.create_subnet("10.0.1.0/24", network)
+    assert_refused("subnets with their own options", project.create_subnet, "10.0.2.0/24", network)
+    assert_refused("mtu is 500", neutron.update_resource, "network", network, mtu=500)
+    routes = [{"destination": "10.9.0.0/16", "nexthop": "0.0.0.0"}]
+    assert_refused("host_routes is 0.0.0.0", neutron.update_resource, "subnet", subnet, host_routes=routes)
+    assert [(found["id"], found["host_routes"]) for found in neutron.list_resources("subnet", project_id=project.id)] == [
+        (subnet["id"], [])
+    ]
+
+
+def test_fields_of_hidden_extensions(project):
+    subnet = project.create_subnet("10.0.1.0/24")
+    group = project.create_resource("security_group", name="web")
+    assert_refused("stateful", project.create_resource, "security_group", name="stateless", stateful=False)
+    assert_refused("extra_dhcp_opts", project.create_port, subnet, extra_dhcp_opts=[{"opt_name": "mtu", "opt_value": "1400"}])
+    assert_refused("qos_policy_id", project.create_port, subnet, qos_policy_id=group["id"])
+    assert_refused("segments", project.create_resource, "network", segments=[{"provider:network_type": "geneve"}])
+    assert_refused("vlan_transparent", project.create_resource, "network", vlan_transparent=True)
+
+
+def test_unsupported_rules_and_ports(cloud, neutron, project):
+    other_project = Project(cloud)
+    group, other_group = (owner.create_resource("security_group", name="web") for owner in (project, other_project))
+    assert_refused("ethertype is IPv6", project.create_rule, group, ethertype="IPv6")
+    assert_refused("protocol is udplite", project.create_rule, group, protocol="udplite", port_range_min=5, port_range_max=6)
+    address_group = project.create_resource("address_group", addresses=["192.0.2.0/24"])
+    assert_refused("support address groups", project.create_rule, group, remote_address_group_id=address_group["id"])
+    assert_refused("remote groups of another project", project.create_rule, group, remote_group_id=other_group["id"])
+    subnet = project.create_subnet("10.0.1.0/24")
+    assert_refused("several projects", project.create_port, subnet, security_groups=[group["id"], other_group["id"]])
+    assert_refused("another project", other_project.create_port, subnet, allowed_address_pairs=[{"ip_address": "10.0.1.99"}])
+    port = project.create_port(subnet)
+    assert_refused("224.0.0.18", neutron.update_resource, "port", port, allowed_address_pairs=[{"ip_address": "224.0.0.18"}])
+    assert [found["allowed_address_pairs"] for found in neutron.list_resources("port", network_id=subnet["network_id"])] == [[]]
+
+
+def test_unsupported_routers(cloud, neutron, project):
+    gateway = {"network_id": cloud.external_network["id"]}
+    assert_refused("source NAT", project.create_resource, "router", external_gateway_info=gateway | {"enable_snat": True})
+    assert neutron.list_resources("router", project_id=project.id) == []
+    router, second_router = project.create_resource("router", external_gateway_info=gateway), project.create_resource("router")
+    assert_refused("source NAT", neutron.update_resource, "router", router, external_gateway_info=gateway | {"enable_snat": True})
+
+    subnet = project.create_subnet("10.0.1.0/24", enable_dhcp=False)
+    project.add_interface(router, subnet_id=subnet["id"])
+    port = project.create_port(subnet)
+    assert_refused("several routers", project.add_interface, second_router, port_id=port["id"])
+    assert neutron.get_resource("port", port)["device_owner"] == ""
+    assert_refused("another project", project.add_interface, router, subnet_id=Project(cloud).create_subnet("10.0.2.0/24")["id"])
+    provider = {"provider:network_type": "vlan", "provider:physical_network": PHYSICAL_NETWORK, "provider:segmentation_id": 7}
+    vlan_subnet = project.create_subnet("10.0.3.0/24", project.create_resource("network", **provider))
+    assert_refused("flat and vlan", project.add_interface, router, subnet_id=vlan_subnet["id"])
+    assert neutron.list_resources("port", network_id=vlan_subnet["network_id"]) == []
+    project.add_interface(router, subnet_id=project.create_subnet("10.0.4.0/24")["id"])
+    assert_refused("overlapping", project.create_subnet, "10.0.4.0/25", {"id": subnet["network_id"]}, enable_dhcp=False)
+
+    for message, next_hops in (("several next hops", ["10.0.1.5", "10.0.1.6"]), ("not behind an enabled", ["198.51.100.254"])):
+        routes = [{"destination": "10.9.0.0/16", "nexthop": next_hop} for next_hop in next_hops]
+        assert_refused(message, neutron.update_resource, "router", router, routes=routes)
+    overlay = project.create_resource("network", **{"router:external": True})
+    project.create_subnet("10.0.5.0/24", overlay)
+    assert_refused("type geneve", project.create_resource, "floatingip", floating_network_id=overlay["id"])
+    assert neutron.list_resources("port", network_id=overlay["id"]) == []
+
+
+def test_every_update_reaches_holdfast(cloud, neutron, project):
+    def update_and_compare(kind, resource, **fields):
+        neutron.update_resource(kind, resource, **fields)
+        cloud.assert_no_drift()
+
+    network = project.create_resource("network")
+    subnet = project.create_subnet("10.0.1.0/24", network, dns_nameservers=["0.0.0.0"])
+    update_and_compare("subnet", subnet, dns_nameservers=["192.0.2.54", "192.0.2.53"])
+    update_and_compare("subnet", subnet, host_routes=[{"destination": "10.9.0.0/16", "nexthop": "10.0.1.9"}])
+    update_and_compare("network", network, mtu=1400)
+    assert cloud.cluster.find_resource("network", network["id"])["dhcp"] == {
+        "gateway": "10.0.1.1",
+        "dns_servers": ["192.0.2.54", "192.0.2.53"],
+        "mtu": 1400,
+        "routes": [{"destination": "10.9.0.0/16", "next_hop": "10.0.1.9"}],
+    }
+    update_and_compare("subnet", subnet, host_routes=[])
+    update_and_compare("subnet", subnet, enable_dhcp=False)
+
+    group, remote_group = (project.create_resource("security_group", name=name) for name in ("web", "clients"))
+    rule = project.create_rule(group, protocol="tcp", port_range_min=80, port_range_max=90, remote_group_id=remote_group["id"])
+    for fields in ({"protocol": "vrrp"}, {"protocol": "0"}, {"protocol": "icmp", "port_range_min": 0, "port_range_max": 0}):
+        project.create_rule(group, **fields)
+    port = project.create_port(subnet, fixed_ips=[{"ip_address": "10.0.1.50"}])
+    update_and_compare("port", port, security_groups=[group["id"]])
+    update_and_compare("port", port, fixed_ips=[{"ip_address": "10.0.1.50"}, {"ip_address": "10.0.1.40"}])
+    assert cloud.cluster.find_resource("port", port["id"])["ips"] == ["10.0.1.50", "10.0.1.40"]
+    update_and_compare("port", port, mac_address="FA:16:3E:00:00:0A")
+    pairs = [{"ip_address": "10.0.1.99/28"}, {"ip_address": "10.0.1.7", "mac_address": "00:00:5e:00:01:07"}]
+    update_and_compare("port", port, allowed_address_pairs=pairs)
+    update_and_compare("port", port, allowed_address_pairs=[], security_groups=[])
+    neutron.delete_resource("security_group", remote_group)
+    cloud.assert_no_drift()
+    assert cloud.cluster.find_resource("security_rule", rule["id"]) is None
+
+    router, second_subnet = project.create_resource("router"), project.create_subnet("10.0.2.0/24", network, enable_dhcp=False)
+    project.add_interface(router, subnet_id=second_subnet["id"])
+    interface_port = project.create_port(subnet, fixed_ips=[{"ip_address": "10.0.1.254"}])
+    project.add_interface(router, port_id=interface_port["id"])
+    update_and_compare("router", router, routes=[{"destination": "10.9.0.0/16", "nexthop": "10.0.1.50"}])
+    assert len({interface["mac"] for interface in cloud.cluster.find_resource("router", router["id"])["interfaces"]}) == 1
+    update_and_compare("port", interface_port, fixed_ips=[{"ip_address": "10.0.1.253"}])
+    update_and_compare("router", router, routes=[])
+    update_and_compare("port", interface_port, admin_state_up=False)
+    neutron.call_api("PUT", f"routers/{router['id']}/remove_router_interface", {"subnet_id": second_subnet["id"]})
+    neutron.delete_resource("subnet", second_subnet)
+    neutron.delete_resource("security_group", group)

@@ -1,0 +1,105 @@
+"""All components together, and a project that uses them."""
+
+import functools
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import sqlalchemy as sa
+
+from holdfast_neutron import change_queue, comparison, tables
+from holdfast_neutron.client import UnavailableError
+from holdfast_neutron.deployment import Deployment
+from testbed.database import Database
+from testbed.fake_nova import FakeNova
+from testbed.holdfast_cluster import HoldfastCluster
+from testbed.hypervisor import PHYSICAL_CIDR, PHYSICAL_NETWORK, Guest, Hypervisor, create_physical_machine
+from testbed.neutron_server import NeutronServer
+from testbed.processes import wait_until
+
+
+class Cloud:
+    def __init__(self, create_neutron=NeutronServer):
+        with ThreadPoolExecutor() as executor:
+            database = executor.submit(Database)
+            self.cluster, self.nova, self.physical_machine = HoldfastCluster(), FakeNova(), create_physical_machine()
+            self.hypervisors = [Hypervisor(index, self.cluster) for index in range(2)]
+            self.database = database.result()
+        self.neutron = create_neutron(self.database, self.cluster)
+        self.neutron.wait_until_listening()
+        self.deployment = Deployment(self.database.engine, self.cluster.client, self.get_variable(tables.DEPLOYMENT_ID))
+        wait_until("the hypervisors are registered", lambda: self.count_rows(tables.hypervisors) == len(self.hypervisors))
+        wait_until("the first comparison has ended", lambda: self.get_variable(tables.COMPARED_AT) != "0")
+        for hypervisor in self.hypervisors:
+            hypervisor.configure_switch("wait-until Bridge br-int")
+
+    @functools.cached_property
+    def external_network(self):
+        provider = {"provider:network_type": "flat", "provider:physical_network": PHYSICAL_NETWORK, "router:external": True}
+        network = self.neutron.create_resource("network", project_id="operator", **provider)
+        self.neutron.create_resource(
+            "subnet", project_id="operator", network_id=network["id"], cidr=PHYSICAL_CIDR, ip_version=4, enable_dhcp=False
+        )
+        return network
+
+    def get_variable(self, name):
+        with self.database.engine.begin() as connection:
+            return tables.get_variable(connection, name)
+
+    def count_rows(self, table, *conditions):
+        with self.database.engine.begin() as connection:
+            return connection.execute(sa.select(sa.func.count()).select_from(table).where(*conditions)).scalar()
+
+    def get_worker_pid(self, lease_name):
+        return int(wait_until(f"a worker holds {lease_name}", lambda: self.get_variable(lease_name)).split()[1])
+
+    def wait_for_queue(self, queue):
+        wait_until(f"the {queue} queue is empty", lambda: self.count_rows(tables.changes, tables.changes.c.queue == queue) == 0)
+
+    def wait_until_idle(self):
+        wait_until("both queues are empty", lambda: self.count_rows(tables.changes) == 0)
+
+    def list_differences(self):
+        def compare_all():
+            try:
+                return [list(comparison.find_differences(self.deployment))]
+            except UnavailableError:
+                return None
+
+        return wait_until("Holdfast answers", compare_all)[0]
+
+    def assert_no_drift(self):
+        """No periodic comparison is due during the tests, so this checks the queue alone."""
+        self.wait_for_queue(change_queue.INTENT)
+        wait_until("no write is rejected", lambda: self.count_rows(tables.rejections) == 0)
+        assert self.list_differences() == []
+
+
+class Project:
+    def __init__(self, cloud):
+        self.neutron, self.id = cloud.neutron, uuid.uuid4().hex
+
+    def create_resource(self, kind, **fields):
+        return self.neutron.create_resource(kind, project_id=self.id, **fields)
+
+    def create_subnet(self, cidr, network=None, **fields):
+        """Creates a network too, unless one is given."""
+        return self.create_resource(
+            "subnet", network_id=(network or self.create_resource("network"))["id"], cidr=cidr, **{"ip_version": 4} | fields
+        )
+
+    def create_port(self, subnet, hypervisor=None, **fields):
+        if hypervisor:
+            fields |= {"binding:host_id": hypervisor.name, "device_owner": "compute:nova", "device_id": str(uuid.uuid4())}
+        return self.create_resource("port", network_id=subnet["network_id"], **fields)
+
+    def create_rule(self, group, **fields):
+        return self.create_resource("security_group_rule", security_group_id=group["id"], **{"direction": "ingress"} | fields)
+
+    def add_interface(self, router, **fields):
+        return self.neutron.call_api("PUT", f"routers/{router['id']}/add_router_interface", fields)
+
+    def boot_guest(self, subnet, hypervisor, **fields):
+        guest = Guest(hypervisor, self.create_port(subnet, hypervisor, **fields))
+        self.neutron.wait_for_status("port", guest.port, "ACTIVE")
+        guest.request_address()
+        return guest
