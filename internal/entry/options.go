@@ -8,10 +8,12 @@ type PipelineOptions uint64
 const (
 	// OptionPackedFlags keeps the flags in one register, which frees four for an IPv6 address.
 	OptionPackedFlags PipelineOptions = 1 << 0
+	// OptionUnroutableDropped keeps routers and floating IPs from forwarding link-local and similar addresses.
+	OptionUnroutableDropped PipelineOptions = 1 << 1
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
-const Version5Options = OptionPackedFlags
+const Version5Options = OptionPackedFlags | OptionUnroutableDropped
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

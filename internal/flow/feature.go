@@ -48,7 +48,7 @@ var features = []*feature{
 	&agentFeature, &dhcpFeature, &routerICMPFeature, &addressPairFeature, &providerFeature, &floatingIPFeature, &migrationFeature,
 	&foreignPortFeature, &guestMACFeature, &fragmentFeature, &pathMTUFeature, &pairClaimFeature, &ruleContextFeature,
 	&outsideSourceFeature, &floatingOwnerFeature, &arpLimitFeature, &dhcpRenewalFeature, &outsideDestinationFeature,
-	&packedFlagsFeature, &ipv6Feature,
+	&packedFlagsFeature, &ipv6Feature, &unroutableFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

@@ -174,7 +174,7 @@ func (r *Router) addToIndexes(t *transaction, current *operation) *Error {
 	if err := t.chargeWork(len(r.ConnectedRoutes)); err != nil || !t.isEnforcing {
 		return err
 	}
-	return t.markViolation(checkRouterAddresses(r, current))
+	return t.markViolation(checkRouterAddresses(r, current, t.GetFeatureVersion()))
 }
 
 // findConnectedRoute returns the CIDR of the router's networks that contains ip.

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -63,11 +64,12 @@ func checkHostIP(path field, ip entry.IP, cidr entry.Prefix) *Error {
 // routerAddresses answers the questions of checkRouterAddresses without a scan for each element.
 type routerAddresses struct {
 	*Router
-	interfaceIPs []entry.IP
+	interfaceIPs   []entry.IP
+	dropsLinkLocal bool
 }
 
-func newRouterAddresses(router *Router) routerAddresses {
-	addresses := routerAddresses{router, make([]entry.IP, len(router.Interfaces))}
+func newRouterAddresses(router *Router, featureVersion uint32) routerAddresses {
+	addresses := routerAddresses{router, make([]entry.IP, len(router.Interfaces)), featureVersion >= FeatureVersion5}
 	for i, attachment := range router.Interfaces {
 		addresses.interfaceIPs[i] = attachment.IP
 	}
@@ -77,7 +79,17 @@ func newRouterAddresses(router *Router) routerAddresses {
 
 func (r routerAddresses) checkHostIP(path field, ip entry.IP) *Error {
 	connected, _ := r.findConnectedRoute(ip)
-	return checkHostIP(path, ip, connected.Destination)
+	return cmp.Or(checkHostIP(path, ip, connected.Destination), r.checkRoutable(path, entry.Prefix{IP: ip, Length: 32}, ip))
+}
+
+var linkLocalRange = entry.Prefix{IP: 169<<24 | 254<<16, Length: 16}
+
+// checkRoutable rejects a prefix, which the error shows as value, that lies entirely in linkLocalRange.
+func (r routerAddresses) checkRoutable(path field, prefix entry.Prefix, value any) *Error {
+	if !r.dropsLinkLocal || prefix.Length < linkLocalRange.Length || !linkLocalRange.Contains(prefix.IP) {
+		return nil
+	}
+	return newError(Code_INVALID_ARGUMENT, path.String(), value, "is in the link-local range %s, which no router forwards", linkLocalRange)
 }
 
 func (r routerAddresses) checkRoute(index int, route entry.Route) *Error {
@@ -88,7 +100,8 @@ func (r routerAddresses) checkRoute(index int, route entry.Route) *Error {
 	if err := r.checkHostIP(path, route.NextHop); err != nil {
 		return err
 	}
-	return checkUsable(newElementField("routes", index, "destination"), route.Destination, false)
+	path = newElementField("routes", index, "destination")
+	return cmp.Or(checkUsable(path, route.Destination, false), r.checkRoutable(path, route.Destination, route.Destination))
 }
 
 // scanDefects iterates over the interfaces and routes of r that cannot work, with their errors.
@@ -107,12 +120,12 @@ func (r routerAddresses) scanDefects(yield func(element any, err *Error) bool) {
 
 // checkRouterAddresses accepts only the defects that the old form had. A route
 // that has not changed can gain one from a new interface or CIDR.
-func checkRouterAddresses(router *Router, current *operation) *Error {
+func checkRouterAddresses(router *Router, current *operation, featureVersion uint32) *Error {
 	var oldDefects map[any]bool
-	for element, err := range newRouterAddresses(router).scanDefects {
+	for element, err := range newRouterAddresses(router, featureVersion).scanDefects {
 		if old, _ := current.Old.(*Router); old != nil && oldDefects == nil {
 			oldDefects = map[any]bool{}
-			for oldElement, defect := range newRouterAddresses(old).scanDefects {
+			for oldElement, defect := range newRouterAddresses(old, featureVersion).scanDefects {
 				oldDefects[oldElement] = defect != nil
 			}
 		}

@@ -69,3 +69,21 @@ func TestPointToPointAndHostPrefixesReserveNoAddress(t *testing.T) {
 		port: {id: p, network: n, mac: "02:00:00:00:00:01", ips: [10.0.0.255, 10.0.1.0, 10.1.0.255, 10.1.1.0]}
 		router: {id: r, tenant: t, interfaces: [{network: n, ip: 10.0.0.254, mac: "02:00:00:00:00:02"}], routes: [{destination: 0.0.0.0/0, next_hop: 10.0.0.255}]}`)
 }
+
+func TestLinkLocalRoutingIsRejectedOnlyAsANewValueFromFeatureVersion5(t *testing.T) {
+	const (
+		existing = baseIntent + "network: {id: link, tenant: acme, cidrs: [169.254.7.0/24]}\n"
+		router   = `router: {id: r2, tenant: acme, interfaces: [{mac: "02:00:00:00:00:99", `
+	)
+	for request, expected := range map[string]string{
+		router + "network: link, ip: 169.254.7.1}]}": `interfaces[0].ip "169.254.7.1": is in the link-local range`,
+		router + "network: spare, ip: 10.0.0.129}], routes: [{destination: 169.254.169.254/32, next_hop: 10.0.0.130}]}": `routes[0].destination "169.254.169.254/32": is in the link-local range`,
+	} {
+		current, raised := intent.NewState(), intent.NewStateAt(intent.FeatureVersion4)
+		applyValid(t, current, existing)
+		require.ErrorContains(t, intenttest.Apply(current, parseRequest(t, request)).Result.Error, expected)
+		applyValid(t, raised, existing+request)
+		raiseFeatureVersionTo(t, raised, intent.FeatureVersion5)
+		applyValid(t, raised, request)
+	}
+}
