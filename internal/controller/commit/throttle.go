@@ -11,7 +11,7 @@ import (
 )
 
 // throttleRetryDelay is Refused.retry_after_ms.
-const throttleRetryDelay = 100 * time.Millisecond
+const throttleRetryDelay = 250 * time.Millisecond
 
 // ThrottleError refuses a transaction that has not entered the log. It is encoded
 // once, because a flood's refusals must cost less than its requests.
