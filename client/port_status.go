@@ -58,7 +58,7 @@ func (c *Client) WatchPortStatus(ctx context.Context, request *holdfastv1.WatchR
 	}
 	for {
 		var handlerError error
-		err := followStream(ctx, c.pool, open, func(response *holdfastv1.WatchPortStatusResponse) error {
+		err := followStream(ctx, c.pool, false, open, func(response *holdfastv1.WatchPortStatusResponse) error {
 			batch = append(batch, response.Statuses...)
 			if response.IsIncomplete {
 				return nil

@@ -20,6 +20,7 @@ var ErrCompacted = errors.New("the version is no longer available")
 
 // List returns all pages of request as one response, at one version, from which Watch can continue.
 // It starts again if that version is compacted before the last page, unless request sets the version or a page token.
+// It holds the whole listing in memory, which ListPage does not.
 func (c *Client) List(ctx context.Context, request *holdfastv1.ListRequest) (*holdfastv1.ListResponse, error) {
 	const largestPageSize = 10_000
 	all, next := new(holdfastv1.ListResponse), request.CloneVT()
@@ -84,6 +85,7 @@ func newIntentStub(target *endpoint) api.IntentServiceClient {
 
 // Watch passes the transactions after request.FromVersion to handle: whole, in order and each once, also while
 // controllers fail. A response without transactions only advances the version from which a later Watch can resume.
+// After a listing that may outlast the controllers' history, set request.CoalesceBacklog.
 //
 // It returns the error of handle or of ctx, ErrCompacted, a rejection of the request, or
 // the last failure after no controller has served it for DefaultTimeout.
@@ -95,7 +97,8 @@ func (c *Client) Watch(ctx context.Context, request *holdfastv1.WatchRequest, ha
 		incomplete = nil
 		return stub.Watch(ctx, connect.NewRequest(request))
 	}
-	return followStream(ctx, c.pool, open, func(response *holdfastv1.WatchResponse) error {
+	var handlerError error
+	assemble := func(response *holdfastv1.WatchResponse) error {
 		if count := len(response.Transactions); count > 0 {
 			first, last := response.Transactions[0], response.Transactions[count-1]
 			first.Changes, incomplete = append(incomplete, first.Changes...), nil
@@ -104,14 +107,22 @@ func (c *Client) Watch(ctx context.Context, request *holdfastv1.WatchRequest, ha
 			}
 		}
 		request.FromVersion, request.HistoryId = new(response.Version), response.HistoryId
-		return handle(response)
-	})
+		handlerError = handle(response)
+		return handlerError
+	}
+	// The leader has served the listing, and so has its snapshot.
+	err := followStream(ctx, c.pool, request.CoalesceBacklog, open, assemble)
+	if request.CoalesceBacklog && handlerError == nil && connect.CodeOf(err) == connect.CodeInvalidArgument {
+		request.CoalesceBacklog = false // A controller of the previous release rejects the field.
+		return followStream(ctx, c.pool, false, open, assemble)
+	}
+	return err
 }
 
 type streamOpener[Response any] func(context.Context, api.IntentServiceClient) (*connect.ServerStreamForClient[Response], error)
 
 // followStream passes the responses of one stream after another to handle, and returns as Client.Watch does.
-func followStream[Response any](ctx context.Context, owner *pool, open streamOpener[Response], handle func(*Response) error) error {
+func followStream[Response any](ctx context.Context, owner *pool, mayUseLeader bool, open streamOpener[Response], handle func(*Response) error) error {
 	if err := owner.waitUntilStarted(ctx); err != nil {
 		return err
 	}
@@ -123,7 +134,7 @@ func followStream[Response any](ctx context.Context, owner *pool, open streamOpe
 	for ctx.Err() == nil && owner.ctx.Err() == nil {
 		// Watches avoid the leader, which has the most work.
 		target := owner.selectEndpoint(func(e *endpoint) bool {
-			return slices.Contains(tried, e) || e == owner.leader.Load() || !e.isResponsive()
+			return slices.Contains(tried, e) || e == owner.leader.Load() && !mayUseLeader || !e.isResponsive()
 		})
 		if target == nil {
 			target = owner.selectEndpoint(func(e *endpoint) bool { return slices.Contains(tried, e) })

@@ -4,25 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 	"github.com/nalora-cloud/holdfast/internal/presence"
-)
-
-const (
-	// listPageSize is the API's largest page.
-	listPageSize = 10_000
-	// maxListAttempts bounds the restarts of a listing whose version is compacted before its last page.
-	maxListAttempts = 3
-	// maxVersionDigitCount is exceeded by the prefix of a page token that also has a history ID.
-	maxVersionDigitCount = 20
 )
 
 func newGetCommand() *cobra.Command {
@@ -35,7 +24,8 @@ a single ID and an array otherwise.
 
 --watch prints the resources, with the action "list", and then each change until
 it is interrupted: version, action, kind, ID and the new form. Its JSON output
-has one transaction per line.
+has one transaction per line. If the listing took so long that the controller no
+longer has each later transaction, the first ones are coalesced.
 
 --status prints whether ports forward, and why not, instead of their intent. Its
 JSON output has one port per line.`,
@@ -155,70 +145,6 @@ func (o *operator) getResources(kind string, ids []string) error {
 	}
 	printer.finish()
 	return nil
-}
-
-// listResources prints at most limit resources; 0 means all. It prints nothing unless it has them
-// all at one version, because the reader of a pipe would take a part of the output for the whole.
-func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest, limit uint32) error {
-	listed, err := o.readPages(filter, limit)
-	for attemptCount := 1; errors.Is(err, client.ErrCompacted) && filter.PageToken == "" && attemptCount < maxListAttempts; attemptCount++ {
-		listed, err = o.readPages(filter, limit)
-	}
-	if errors.Is(err, client.ErrCompacted) {
-		return newExitError(exitNotFound, "%w\nlist again from the first page", err)
-	} else if err != nil {
-		return err
-	}
-	if err := o.checkKnownFields(listed.Resources...); err != nil {
-		return err
-	}
-	resourcesByKind := map[string][]*holdfastv1.Resource{}
-	for _, resource := range listed.Resources {
-		kind := intentfile.GetResourceName(resource).Kind
-		resourcesByKind[kind] = append(resourcesByKind[kind], resource)
-	}
-	printer := resourcePrinter{output: o.output, format: o.format}
-	statusesByKind := map[string][]*holdfastv1.PortStatus{"port": listed.PortStatuses}
-	for _, kind := range kinds {
-		if err := printer.printPage(resourcesByKind[kind], statusesByKind[kind]); err != nil {
-			return err
-		}
-	}
-	printer.finish()
-	if listed.NextPageToken != "" {
-		o.printNotice("next page: --page-token %s", listed.NextPageToken)
-	} else if printer.resourceCount == 0 && o.format == formatTable {
-		o.printNotice("no resources found")
-	}
-	return nil
-}
-
-// readPages returns the pages of filter as one, with at most limit resources unless that is 0.
-func (o *operator) readPages(filter *holdfastv1.ListRequest, limit uint32) (*holdfastv1.ListResponse, error) {
-	listed, request := new(holdfastv1.ListResponse), filter.CloneVT()
-	request.PageSize, request.IncludeStatus = listPageSize, o.format == formatTable
-	// A controller of the previous release enforces only the version of the request, and not that of a token.
-	prefix, _, _ := strings.Cut(request.PageToken, "/")
-	if version, err := strconv.ParseUint(prefix, 10, 64); err == nil && len(prefix) <= maxVersionDigitCount {
-		request.Version = version
-	}
-	for {
-		if limit > 0 {
-			request.PageSize = min(listPageSize, limit-uint32(len(listed.Resources)))
-		}
-		ctx, cancel := o.newCallContext()
-		page, err := o.client.ListPage(ctx, request, listed.HistoryId)
-		cancel()
-		if err != nil {
-			return nil, err
-		}
-		listed.Resources, listed.PortStatuses = append(listed.Resources, page.Resources...), append(listed.PortStatuses, page.PortStatuses...)
-		listed.HistoryId, listed.NextPageToken = page.HistoryId, page.NextPageToken
-		if page.NextPageToken == "" || limit > 0 && uint32(len(listed.Resources)) >= limit {
-			return listed, nil
-		}
-		request.PageToken, request.Version = page.NextPageToken, page.Version
-	}
 }
 
 // checkKnownFields fails if the output would omit a resource, or a field that apply would then erase. nil is ignored.

@@ -6,11 +6,18 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
+
+// maxAlignedRowCount bounds the rows that a table holds in memory to align them.
+const maxAlignedRowCount = 250_000
 
 // resourcePrinter streams pages of resources. Write errors surface when output is flushed.
 type resourcePrinter struct {
@@ -24,33 +31,60 @@ type resourcePrinter struct {
 
 // printPage takes resources of one kind. statuses is parallel to it, or empty.
 func (p *resourcePrinter) printPage(resources []*holdfastv1.Resource, statuses []*holdfastv1.PortStatus) error {
-	var compacted bytes.Buffer
-	statuses = append(statuses, make([]*holdfastv1.PortStatus, max(0, len(resources)-len(statuses)))...)
-	for index, resource := range resources {
-		switch p.format {
-		case formatYAML:
+	switch p.format {
+	case formatYAML:
+		for _, resource := range resources {
 			_, _ = p.output.Write(intentfile.AppendYAML(p.output.AvailableBuffer(), resource))
-		case formatJSON:
-			encoded, err := jsonOptions.Marshal(resource)
-			if err != nil {
-				return err
-			}
-			compacted.Reset()
-			if p.resourceCount == 0 {
-				compacted.WriteString("[\n  ")
-			} else {
-				compacted.WriteString(",\n  ")
-			}
-			if err := json.Compact(&compacted, encoded); err != nil {
-				return err
-			}
-			_, _ = p.output.Write(compacted.Bytes())
-		default:
+		}
+	case formatJSON:
+		firstPrefix := ",\n  "
+		if p.resourceCount == 0 {
+			firstPrefix = "[\n  "
+		}
+		if err := printJSONElements(p.output, resources, firstPrefix, ",\n  "); err != nil {
+			return err
+		}
+	default:
+		statuses = append(statuses, make([]*holdfastv1.PortStatus, max(0, len(resources)-len(statuses)))...)
+		for index, resource := range resources {
 			p.addTableRow(resource, statuses[index])
 		}
-		p.resourceCount++
+		if p.resourceCount/maxAlignedRowCount != (p.resourceCount+uint32(len(resources)))/maxAlignedRowCount {
+			p.flushTable()
+		}
 	}
+	p.resourceCount += uint32(len(resources))
 	return nil
+}
+
+// printJSONElements prints each message compactly after its prefix. It encodes them on all cores.
+func printJSONElements[Message proto.Message](output io.Writer, messages []Message, firstPrefix, laterPrefix string) error {
+	const chunkSize = 500
+	chunks := make([]bytes.Buffer, (len(messages)+chunkSize-1)/chunkSize)
+	var encoders errgroup.Group
+	for chunkIndex := range chunks {
+		encoders.Go(func() (err error) {
+			var encoded []byte
+			for index := chunkIndex * chunkSize; index < min((chunkIndex+1)*chunkSize, len(messages)) && err == nil; index++ {
+				chunks[chunkIndex].WriteString([...]string{firstPrefix, laterPrefix}[min(index, 1)])
+				if encoded, err = jsonOptions.MarshalAppend(encoded[:0], messages[index]); err == nil {
+					err = json.Compact(&chunks[chunkIndex], encoded) // protojson's own whitespace is deliberately unstable.
+				}
+			}
+			return err
+		})
+	}
+	err := encoders.Wait()
+	for index := 0; index < len(chunks) && err == nil; index++ {
+		_, err = chunks[index].WriteTo(output)
+	}
+	return err
+}
+
+func (p *resourcePrinter) flushTable() {
+	if p.tableKind != "" {
+		p.table.Flush()
+	}
 }
 
 func (p *resourcePrinter) finish() {
@@ -59,9 +93,8 @@ func (p *resourcePrinter) finish() {
 		fmt.Fprintln(p.output, "[]")
 	case p.format == formatJSON:
 		fmt.Fprintln(p.output, "\n]")
-	case p.tableKind != "":
-		p.table.Flush()
 	}
+	p.flushTable()
 }
 
 var resourceHeadings = map[string][]any{
@@ -81,10 +114,6 @@ func (p *resourcePrinter) addTableRow(resource *holdfastv1.Resource, status *hol
 		lastHeadings, lastCells = append(lastHeadings, "STATUS"), append(lastCells, status.GetState())
 	}
 	if name.Kind != p.tableKind {
-		if p.tableKind != "" {
-			p.table.Flush()
-			fmt.Fprintln(p.output)
-		}
 		headings := append([]any{strings.ToUpper(name.Kind)}, resourceHeadings[name.Kind]...)
 		p.table, p.tableKind = newTable(p.output, append(headings, lastHeadings...)...), name.Kind
 	}

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,21 +28,11 @@ func (o *operator) watchResources(filter *holdfastv1.ListRequest, fromVersion *u
 	request := newWatchRequest(filter)
 	request.FromVersion = fromVersion
 	if fromVersion == nil {
-		ctx, cancel := o.newCallContext()
-		defer cancel()
-		listed, err := o.client.List(ctx, filter)
+		listed, pageCount, err := o.printInitialListing(filter)
 		if err != nil {
 			return err
 		}
-		request.FromVersion, request.HistoryId = &listed.Version, listed.HistoryId
-		listing := &holdfastv1.WatchedTransaction{Version: listed.Version}
-		for _, resource := range listed.Resources {
-			name := intentfile.GetResourceName(resource)
-			listing.Changes = append(listing.Changes, &holdfastv1.ResourceChange{Kind: name.Kind, Id: name.ID, Action: "list", Resource: resource})
-		}
-		if err := o.printTransactions(listing); err != nil {
-			return err
-		}
+		request.FromVersion, request.HistoryId, request.CoalesceBacklog = &listed.Version, listed.HistoryId, pageCount > 1
 	}
 	return o.explainWatchEnd(o.client.Watch(o.command.Context(), request, func(response *holdfastv1.WatchResponse) error {
 		return o.printTransactions(response.Transactions...)
@@ -58,6 +50,62 @@ func (o *operator) explainWatchEnd(err error) error {
 	return err
 }
 
+// printInitialListing prints the resources as one transaction, once it has them all. It returns the last page.
+func (o *operator) printInitialListing(filter *holdfastv1.ListRequest) (last *holdfastv1.ListResponse, pageCount int, err error) {
+	var formatted spool
+	defer formatted.reset()
+	last, err = o.readListing(filter, 0, func() pageHandler {
+		formatted.reset()
+		pageCount = 0
+		return func(page *holdfastv1.ListResponse) error {
+			pageCount++
+			changes := make([]*holdfastv1.ResourceChange, len(page.Resources))
+			for index, resource := range page.Resources {
+				name := intentfile.GetResourceName(resource)
+				changes[index] = &holdfastv1.ResourceChange{Kind: name.Kind, Id: name.ID, Action: "list", Resource: resource}
+			}
+			output := bufio.NewWriterSize(&formatted, 64<<10)
+			return cmp.Or(o.printChanges(output, page.Version, changes, formatted.size == 0), output.Flush())
+		}
+	})
+	if err == nil {
+		err = o.printTransaction(&holdfastv1.WatchedTransaction{Version: last.Version}, func() error { return formatted.copyRange(o.output, 0, formatted.size) })
+	}
+	return last, pageCount, cmp.Or(err, o.output.Flush())
+}
+
+// printChanges prints rows, or the elements of a JSON array of which isFirst says that it has no earlier ones.
+func (o *operator) printChanges(output io.Writer, version uint64, changes []*holdfastv1.ResourceChange, isFirst bool) error {
+	if o.format == formatJSON {
+		return printJSONElements(output, changes, map[bool]string{false: ","}[isFirst], ",")
+	}
+	rows := newTable(output)
+	addChangeRows(rows, version, changes)
+	return rows.Flush()
+}
+
+func addChangeRows(rows table, version uint64, changes []*holdfastv1.ResourceChange) {
+	for _, change := range changes {
+		rows.addRow(append([]any{version, change.Action, change.Kind, change.Id}, getResourceCells(change.Resource)...)...)
+	}
+}
+
+// printTransaction calls printChanges in the place of the changes of transaction, which has none.
+func (o *operator) printTransaction(transaction *holdfastv1.WatchedTransaction, printChanges func() error) error {
+	if o.format != formatJSON {
+		return printChanges()
+	}
+	var line bytes.Buffer
+	if err := printJSONLine(&line, transaction); err != nil {
+		return err
+	}
+	changesEnd := bytes.IndexByte(line.Bytes(), ']')
+	_, _ = o.output.Write(line.Next(changesEnd))
+	err := printChanges()
+	_, _ = o.output.Write(line.Bytes())
+	return err
+}
+
 func (o *operator) printTransactions(transactions ...*holdfastv1.WatchedTransaction) error {
 	rows := newTable(o.output)
 	for _, transaction := range transactions {
@@ -66,14 +114,22 @@ func (o *operator) printTransactions(transactions ...*holdfastv1.WatchedTransact
 				return err
 			}
 		}
-		if o.format == formatJSON {
-			if err := printJSONLine(o.output, transaction); err != nil {
+		var err error
+		switch {
+		case transaction.IsCoalesced: // It may have millions of changes.
+			err = o.printTransaction(&holdfastv1.WatchedTransaction{Version: transaction.Version, IsCoalesced: true}, func() (err error) {
+				for start := 0; start < len(transaction.Changes) && err == nil; start += listPageSize {
+					err = o.printChanges(o.output, transaction.Version, transaction.Changes[start:min(start+listPageSize, len(transaction.Changes))], start == 0)
+				}
 				return err
-			}
-			continue
+			})
+		case o.format == formatJSON:
+			err = printJSONLine(o.output, transaction)
+		default:
+			addChangeRows(rows, transaction.Version, transaction.Changes)
 		}
-		for _, change := range transaction.Changes {
-			rows.addRow(append([]any{transaction.Version, change.Action, change.Kind, change.Id}, getResourceCells(change.Resource)...)...)
+		if err != nil {
+			return err
 		}
 	}
 	rows.Flush()

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -132,4 +133,53 @@ func TestWatchFromAnUnnamedHistoryDoesNotContinueInANamedOne(t *testing.T) {
 	require.NoError(t, err)
 	original.apply(putHypervisor(0))
 	require.ErrorIs(t, original.client.Watch(original.ctx, request, stopWatch), errStopWatch)
+}
+
+func TestListingAndItsWatchOutlastTheHistory(t *testing.T) {
+	const groupCount = 2000
+	f := startFixture(t, cluster.Options{VoterCount: 1})
+	putGroups := func(round int) (version uint64) {
+		labels := map[string]string{}
+		for index := range 8 {
+			labels[fmt.Sprint("key", index)] = strings.Repeat("x", 240) + fmt.Sprint(round)
+		}
+		return f.apply(intenttest.Repeat(groupCount, func(index int) any {
+			return intenttest.Put(&holdfastv1.SecurityGroup{Id: fmt.Sprint("group-", index), Tenant: "acme", Labels: labels})
+		})...)
+	}
+	listedVersion := putGroups(0)
+	request := &holdfastv1.ListRequest{PageSize: groupCount / 4}
+	first := mustCall(f, f.client.Intent().List, request)
+	watchRequest, errFinished := &holdfastv1.WatchRequest{FromVersion: &first.Version, HistoryId: first.HistoryId}, errors.New("finished")
+	var lastVersion uint64
+	for round := 1; round <= 7; round++ {
+		lastVersion = putGroups(round)
+	}
+	require.ErrorIs(t, f.client.Watch(f.ctx, watchRequest, func(*holdfastv1.WatchResponse) error { return errFinished }), client.ErrCompacted)
+
+	request.PageToken = first.NextPageToken
+	rest, err := f.client.List(f.ctx, request)
+	require.NoError(t, err)
+	require.Len(t, rest.Resources, groupCount-len(first.Resources))
+	for _, resource := range rest.Resources {
+		require.Equal(t, listedVersion, resource.Version)
+	}
+
+	watchRequest.CoalesceBacklog = true
+	var transactions []*holdfastv1.WatchedTransaction
+	require.Equal(t, errFinished, f.client.Watch(f.ctx, watchRequest, func(response *holdfastv1.WatchResponse) error {
+		transactions = append(transactions, response.Transactions...)
+		if len(transactions) == 2 {
+			return errFinished
+		} else if len(response.Transactions) > 0 {
+			f.apply(putHypervisor(0))
+		}
+		return nil
+	}))
+	require.True(t, transactions[0].IsCoalesced)
+	require.Len(t, transactions[0].Changes, groupCount)
+	for _, change := range transactions[0].Changes {
+		require.Equal(t, lastVersion, change.Resource.Version)
+	}
+	require.Equal(t, "hypervisor", transactions[1].Changes[0].Kind)
 }

@@ -23,16 +23,21 @@ func (c *controller) readSnapshot(ctx context.Context) (*intent.Snapshot, error)
 // call. The snapshot is valid, and gate is held, until the first response or
 // apiserver.ReleaseEarly, so the handler must not wait for anything before that.
 func (c *controller) readSnapshotThrough(ctx context.Context, gate *apiserver.Gate) (*intent.Snapshot, error) {
-	apiserver.FinishDecoding(ctx)
-	if err := c.waitForRead(ctx); err != nil {
-		return nil, err
-	}
-	if err := gate.EnterUntilResponse(ctx); err != nil {
+	if err := c.enterRead(ctx, gate); err != nil {
 		return nil, err
 	}
 	snapshot, release := c.machine.ShareSnapshot()
 	apiserver.ReleaseOnResponse(ctx, release)
 	return snapshot, nil
+}
+
+// enterRead returns after waitForRead, once gate admits the call. It holds gate until the first response or apiserver.ReleaseEarly.
+func (c *controller) enterRead(ctx context.Context, gate *apiserver.Gate) error {
+	apiserver.FinishDecoding(ctx)
+	if err := c.waitForRead(ctx); err != nil {
+		return err
+	}
+	return gate.EnterUntilResponse(ctx)
 }
 
 // readHypervisorSnapshot returns GetHypervisorSnapshot after waitForRead. It stays valid and holds no gate.

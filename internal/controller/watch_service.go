@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
-	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
@@ -49,116 +47,6 @@ func parseFilter(request filteredRequest) (filter intent.Filter, err error) {
 		}
 	}
 	return filter, nil
-}
-
-// historyIDDigitCount is the width of the history ID in a page token.
-const historyIDDigitCount = 20
-
-// splitPageToken parses a token of the form VERSION/KIND/ID, in which a history ID may precede VERSION. It returns 0 for what the token lacks.
-func splitPageToken(pageToken string) (historyID, version uint64, position string) {
-	prefix, position, _ := strings.Cut(pageToken, "/")
-	var historyError error
-	if len(prefix) > historyIDDigitCount {
-		historyID, historyError = strconv.ParseUint(prefix[:historyIDDigitCount], 10, 64)
-		prefix = prefix[historyIDDigitCount:]
-	}
-	version, err := strconv.ParseUint(prefix, 10, 64)
-	if err != nil || historyError != nil || position == "" {
-		return 0, 0, pageToken
-	}
-	return historyID, version, position
-}
-
-// formatPageToken omits the history ID while the next page may come from a controller of the previous release.
-func (c *controller) formatPageToken(page *holdfastv1.ListResponse) string {
-	if c.machine.GetSettings().FeatureVersion < intent.FeatureVersion4 {
-		return fmt.Sprintf("%d/%s", page.Version, page.NextPageToken)
-	}
-	return fmt.Sprintf("%0*d%d/%s", historyIDDigitCount, page.HistoryId, page.Version, page.NextPageToken)
-}
-
-func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
-	response, err := s.listPage(ctx, call)
-	// After out_of_range without a version, Client.List of the previous release repeats its request at once, token included.
-	if connect.CodeOf(err) == connect.CodeOutOfRange && call.Msg.Version == 0 && isEarlierClient(call.Header()) {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.Unwrap(err))
-	}
-	return response, err
-}
-
-func (s intentService) listPage(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
-	request, feed := call.Msg, s.machine.Feed
-	filter, err := parseFilter(request)
-	if err != nil {
-		return nil, err
-	}
-	snapshot, err := s.readSnapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	tokenHistoryID, tokenVersion, position := splitPageToken(request.PageToken)
-	response := &holdfastv1.ListResponse{Version: cmp.Or(request.Version, tokenVersion, snapshot.GetVersion())}
-	if response.Version > snapshot.GetVersion() {
-		return nil, newError(connect.CodeOutOfRange, "version is %d, expected at most the current version %d", response.Version, snapshot.GetVersion())
-	}
-	if err := s.checkHistoryID(tokenHistoryID, tokenVersion); err != nil {
-		return nil, err
-	}
-	response.Resources, response.NextPageToken, err = feed.List(snapshot, response.Version, filter, position, int(request.PageSize))
-	if err != nil {
-		return nil, convertWatchError(err)
-	}
-	response.HistoryId = s.getHistoryID(response.Version)
-	if request.IncludeStatus {
-		var bindings []portstatus.Binding
-		for _, resource := range response.Resources {
-			if port := resource.GetPort(); port != nil {
-				bindings = append(bindings, portstatus.FindBinding(snapshot, port.Id))
-			}
-		}
-		// The page leaves the gate, so it needs another bound while it waits.
-		if err := apiserver.ReserveUnaryResponse(ctx, response); err != nil {
-			return nil, err
-		}
-		version := snapshot.GetVersion()
-		apiserver.ReleaseEarly(ctx)
-		response.PortStatuses, err = s.readPortStatuses(ctx, version, bindings...)
-		if err != nil {
-			return nil, err
-		}
-	}
-	trimPage(response)
-	if response.NextPageToken == "" && mayBeEarlierExport(request, call.Header()) {
-		if response.NextPageToken, err = checkEarlierExport(snapshot, filter, position); err != nil {
-			return nil, err
-		}
-	}
-	if response.NextPageToken != "" {
-		response.NextPageToken = s.formatPageToken(response)
-	}
-	return connect.NewResponse(response), nil
-}
-
-// trimPage ends page before its encoding, with the statuses, exceeds intent.MaxPageBytes. One resource always stays.
-func trimPage(page *holdfastv1.ListResponse) {
-	// maxElementOverheadBytes is that of a tag and a length, and maxTrailerBytes that of the token and the numbers.
-	const maxElementOverheadBytes, maxTrailerBytes = 5, 512
-	byteCount, statusCount := maxTrailerBytes, 0
-	for index, resource := range page.Resources {
-		hasStatus := resource.GetPort() != nil && len(page.PortStatuses) > 0
-		byteCount += maxElementOverheadBytes + resource.SizeVT()
-		if hasStatus {
-			byteCount += maxElementOverheadBytes + page.PortStatuses[statusCount].SizeVT()
-		}
-		if index > 0 && byteCount > intent.MaxPageBytes {
-			kind, id := intent.IdentifyPut(resource)
-			page.Resources, page.PortStatuses, page.NextPageToken = page.Resources[:index], page.PortStatuses[:statusCount], intent.Position{Kind: kind, ID: id}.GetPageToken()
-			return
-		}
-		if hasStatus {
-			statusCount++
-		}
-	}
 }
 
 // getHistoryID never returns 0, which a request cannot tell from an omitted history_id.
@@ -229,8 +117,21 @@ func (s intentService) Watch(ctx context.Context, call *connect.Request[holdfast
 	if err != nil {
 		return err
 	}
-	watcher, isJSON := s.machine.Feed.NewWatcher(version, filter), strings.Contains(call.Header().Get("Content-Type"), "json")
+	var pinned *watch.Pin
+	if call.Msg.CoalesceBacklog {
+		pinned = s.machine.Pins.Find(version)
+	}
+	catchUp := s.machine.Feed.NewCatchUp(version, pinned, filter, s.machine.PinSnapshot)
+	defer catchUp.Close()
+	var watcher *watch.Watcher
+	isJSON := strings.Contains(call.Header().Get("Content-Type"), "json")
 	return serveWatch(ctx, s.controller, stream, func() int { return 0 }, func(isHeartbeat bool) (*holdfastv1.WatchResponse, <-chan struct{}, error) {
+		if watcher == nil {
+			if response, isDone := s.readCatchUp(catchUp, isHeartbeat); !isDone {
+				return response, watch.ClosedChannel, nil
+			}
+			watcher = s.machine.Feed.NewWatcher(catchUp.GetVersion(), filter)
+		}
 		transactions, changed, err := watcher.Read()
 		if err != nil {
 			return nil, nil, convertWatchError(err)
@@ -245,6 +146,19 @@ func (s intentService) Watch(ctx context.Context, call *connect.Request[holdfast
 		response.ProtoReflect().SetUnknown(transactions) // The binary codec copies unknown fields as they are.
 		return response, changed, nil
 	})
+}
+
+// readCatchUp returns a nil response if there is nothing to send yet.
+func (c *controller) readCatchUp(catchUp *watch.CatchUp, isHeartbeat bool) (response *holdfastv1.WatchResponse, isDone bool) {
+	part, isDone := catchUp.Read()
+	if part == nil && !isHeartbeat {
+		return nil, isDone
+	}
+	response = &holdfastv1.WatchResponse{Version: catchUp.GetVersion(), HistoryId: c.getHistoryID(catchUp.GetVersion())}
+	if part != nil {
+		response.Transactions = append(response.Transactions, part)
+	}
+	return response, isDone
 }
 
 // serveWatch sends what read returns, unless it is nil, and calls it again once changed is closed or a heartbeat is due.

@@ -825,8 +825,11 @@ type WatchRequest struct {
 	SecurityGroup string            `protobuf:"bytes,7,opt,name=security_group,json=securityGroup,proto3" json:"security_group,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,8,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Id            string            `protobuf:"bytes,9,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If from_version is that of a recent List of several pages on this controller, and the watch is
+	// far behind, it starts with coalesced transactions instead of failing. WatchPortStatus ignores it.
+	CoalesceBacklog bool `protobuf:"varint,10,opt,name=coalesce_backlog,json=coalesceBacklog,proto3" json:"coalesce_backlog,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -922,6 +925,13 @@ func (x *WatchRequest) GetId() string {
 	return ""
 }
 
+func (x *WatchRequest) GetCoalesceBacklog() bool {
+	if x != nil {
+		return x.CoalesceBacklog
+	}
+	return false
+}
+
 // WatchResponse is sent at the start, for new transactions, and otherwise once a second.
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -992,7 +1002,9 @@ type WatchedTransaction struct {
 	// Each resource occurs once.
 	Changes []*ResourceChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// The next response has more changes of this transaction.
-	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	IsIncomplete bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// It stands for all transactions since the previous one, and has their net effect.
+	IsCoalesced   bool `protobuf:"varint,4,opt,name=is_coalesced,json=isCoalesced,proto3" json:"is_coalesced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1044,6 +1056,13 @@ func (x *WatchedTransaction) GetChanges() []*ResourceChange {
 func (x *WatchedTransaction) GetIsIncomplete() bool {
 	if x != nil {
 		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *WatchedTransaction) GetIsCoalesced() bool {
+	if x != nil {
+		return x.IsCoalesced
 	}
 	return false
 }
@@ -1430,7 +1449,7 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x04 \x01(\x06R\thistoryId\x12<\n" +
-	"\rport_statuses\x18\x05 \x03(\v2\x17.holdfast.v1.PortStatusR\fportStatuses\"\xfd\x02\n" +
+	"\rport_statuses\x18\x05 \x03(\v2\x17.holdfast.v1.PortStatusR\fportStatuses\"\xa8\x03\n" +
 	"\fWatchRequest\x12&\n" +
 	"\ffrom_version\x18\x01 \x01(\x04H\x00R\vfromVersion\x88\x01\x01\x12\x1d\n" +
 	"\n" +
@@ -1443,7 +1462,9 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"hypervisor\x12%\n" +
 	"\x0esecurity_group\x18\a \x01(\tR\rsecurityGroup\x12=\n" +
 	"\x06labels\x18\b \x03(\v2%.holdfast.v1.WatchRequest.LabelsEntryR\x06labels\x12\x0e\n" +
-	"\x02id\x18\t \x01(\tR\x02id\x1a9\n" +
+	"\x02id\x18\t \x01(\tR\x02id\x12)\n" +
+	"\x10coalesce_backlog\x18\n" +
+	" \x01(\bR\x0fcoalesceBacklog\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
@@ -1452,11 +1473,12 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\ftransactions\x18\x01 \x03(\v2\x1f.holdfast.v1.WatchedTransactionR\ftransactions\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x03 \x01(\x06R\thistoryId\"\x8a\x01\n" +
+	"history_id\x18\x03 \x01(\x06R\thistoryId\"\xad\x01\n" +
 	"\x12WatchedTransaction\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\achanges\x18\x02 \x03(\v2\x1b.holdfast.v1.ResourceChangeR\achanges\x12#\n" +
-	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\xac\x01\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\x12!\n" +
+	"\fis_coalesced\x18\x04 \x01(\bR\visCoalesced\"\xac\x01\n" +
 	"\x17WatchPortStatusResponse\x123\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x17.holdfast.v1.PortStatusR\bstatuses\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +

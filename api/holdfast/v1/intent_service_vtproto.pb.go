@@ -301,6 +301,7 @@ func (m *WatchRequest) CloneVT() *WatchRequest {
 	r.Hypervisor = m.Hypervisor
 	r.SecurityGroup = m.SecurityGroup
 	r.Id = m.Id
+	r.CoalesceBacklog = m.CoalesceBacklog
 	if rhs := m.FromVersion; rhs != nil {
 		tmpVal := *rhs
 		r.FromVersion = &tmpVal
@@ -355,6 +356,7 @@ func (m *WatchedTransaction) CloneVT() *WatchedTransaction {
 	r := new(WatchedTransaction)
 	r.Version = m.Version
 	r.IsIncomplete = m.IsIncomplete
+	r.IsCoalesced = m.IsCoalesced
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*ResourceChange, len(rhs))
 		for k, v := range rhs {
@@ -928,6 +930,9 @@ func (this *WatchRequest) EqualVT(that *WatchRequest) bool {
 	if this.Id != that.Id {
 		return false
 	}
+	if this.CoalesceBacklog != that.CoalesceBacklog {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1004,6 +1009,9 @@ func (this *WatchedTransaction) EqualVT(that *WatchedTransaction) bool {
 		}
 	}
 	if this.IsIncomplete != that.IsIncomplete {
+		return false
+	}
+	if this.IsCoalesced != that.IsCoalesced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1964,6 +1972,16 @@ func (m *WatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CoalesceBacklog {
+		i--
+		if m.CoalesceBacklog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Id) > 0 {
 		i -= len(m.Id)
 		copy(dAtA[i:], m.Id)
@@ -2124,6 +2142,16 @@ func (m *WatchedTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCoalesced {
+		i--
+		if m.IsCoalesced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsIncomplete {
 		i--
@@ -2774,6 +2802,9 @@ func (m *WatchRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CoalesceBacklog {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2816,6 +2847,9 @@ func (m *WatchedTransaction) SizeVT() (n int) {
 		}
 	}
 	if m.IsIncomplete {
+		n += 2
+	}
+	if m.IsCoalesced {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5196,6 +5230,26 @@ func (m *WatchRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Id = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoalesceBacklog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CoalesceBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5434,6 +5488,26 @@ func (m *WatchedTransaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIncomplete = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCoalesced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCoalesced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,6 +42,8 @@ type Machine struct {
 	Removals view.RemovalLog
 	// Feed has been given every version that a reader of state can see.
 	Feed *watch.Feed
+	// Pins has the snapshots of the listings in progress.
+	Pins watch.Pins
 
 	// A reader holds mutex only for State.ShareSnapshot or a single lookup.
 	mutex   sync.Mutex
@@ -154,6 +156,7 @@ func (m *Machine) Restore(index uint64, reader io.Reader) error {
 	if err != nil {
 		return err
 	}
+	defer m.Pins.Clear() // It follows the unlock.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state = state

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
 )
@@ -46,6 +47,9 @@ func (m *Machine) ShareSnapshot() (snapshot *intent.Snapshot, release func()) {
 		state.ReleaseSnapshot()
 	}
 }
+
+// PinSnapshot is ShareSnapshot for a result that Pins may keep.
+func (m *Machine) PinSnapshot() *watch.Pin { return m.Pins.NewPin(m.ShareSnapshot()) }
 
 // GetHypervisorSnapshot returns State.SnapshotHypervisors of the local replica,
 // which may lag. It needs no release, and writes of ports copy no pages for it.

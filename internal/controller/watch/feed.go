@@ -7,6 +7,7 @@ package watch
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -158,6 +159,21 @@ func (f *Feed) readWindow(version uint64) (window, error) {
 	}
 	h.compact(f.maxRetainedBytes)
 	return w, nil
+}
+
+// measureHistoryAfter returns the part of the retained bytes that the changes after version take, or infinity if it is compacted.
+func (f *Feed) measureHistoryAfter(version uint64) float64 {
+	f.Flush()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if version < f.history.oldestVersion {
+		return math.Inf(1)
+	}
+	byteCount := 0
+	for _, later := range f.history.segments[f.history.findSegment(version):] {
+		byteCount += later.byteCount
+	}
+	return float64(byteCount) / float64(f.maxRetainedBytes)
 }
 
 // visitRecords passes the records after version to visit, up to at least the last Append.

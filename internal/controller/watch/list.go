@@ -9,8 +9,8 @@ import (
 )
 
 // List is intent.Snapshot.List at version, which is at most that of current. It lists current, which the feed
-// must have followed, and reverts the later changes within that page. So no controller keeps a snapshot between
-// two pages, and a page can be empty although more follow. The error is a *CompactedError or an *intent.Error.
+// must have followed, and reverts the later changes within that page. So a controller without the listing's Pin
+// can continue it, and a page can be empty although more follow. The error is a *CompactedError or an *intent.Error.
 func (f *Feed) List(current *intent.Snapshot, version uint64, filter intent.Filter, pageToken string, pageSize int) (page []*holdfastv1.Resource, nextPageToken string, err error) {
 	page, nextPageToken, err = current.List(filter, pageToken, pageSize)
 	if err != nil || version == current.GetVersion() {

@@ -98,19 +98,7 @@ func (w *Watcher) releaseLargeBuffers() {
 
 // selectAction returns "" if the filter matches neither form.
 func (w *Watcher) selectAction(s *segment, r *record) string {
-	switch matchedBefore, matchesAfter := w.filter.Matches(s.getTerms(r.before)), w.filter.Matches(s.getTerms(r.after)); {
-	case matchedBefore && matchesAfter:
-		return "update"
-	case matchesAfter && r.before == form{}:
-		return "create"
-	case matchesAfter:
-		return "enter"
-	case matchedBefore && r.after == form{}:
-		return "delete"
-	case matchedBefore:
-		return "leave"
-	}
-	return ""
+	return intent.SelectAction(r.before != form{}, w.filter.Matches(s.getTerms(r.before)), r.after != form{}, w.filter.Matches(s.getTerms(r.after)))
 }
 
 func (w *Watcher) addChange(s *segment, r *record, action string) {
