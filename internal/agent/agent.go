@@ -92,6 +92,8 @@ type Status struct {
 	Moves           uint64
 	Snapshots       uint64
 	SnapshotEntries uint64
+	// BackupDeltas counts the deltas of a backup that arrived before the master's.
+	BackupDeltas uint64
 	// SnapshotBytes counts all that was received. WastedSnapshotBytes is the part that was discarded before any sweep.
 	SnapshotBytes, WastedSnapshotBytes uint64
 	LastSweep                          time.Time
@@ -195,6 +197,7 @@ func (a *Agent) GetStatus() Status {
 	a.statusMutex.Unlock()
 	status.Hypervisor, status.Switch = a.config.Hypervisor, a.config.Switch.GetState()
 	status.HoldReason, status.SwitchError = a.table.getAlarms()
+	status.BackupDeltas = a.table.backupDeltaCount.Load()
 	return status
 }
 

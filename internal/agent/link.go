@@ -148,6 +148,8 @@ func (l *link) readFrames() error {
 			err = l.handleStatus(frame.Payload, session)
 		case frame.Type == protocol.TypeWelcome:
 			err = l.handleWelcome(frame.Payload)
+		case frame.Type == protocol.TypeBackupDelta:
+			err = l.agent.table.receiveBackupDelta(frame.Payload)
 		case session != nil:
 			err = session.handleFrame(frame)
 		default:

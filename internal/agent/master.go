@@ -52,6 +52,9 @@ type master struct {
 	failureStart instant
 	// queryCount counts the queries whose reply has not been sent.
 	queryCount int
+	epoch      uint64
+	// stayDeadline is when the agent follows the present verdict although it has a backup, or 0.
+	stayDeadline instant
 }
 
 func (m *master) isSwept() bool { return m.sweepTime != 0 }
@@ -75,9 +78,9 @@ func (s *selector) recordRead(viewSize int) {
 func (s *selector) recordBusy() { s.master.lastRead, s.master.lastProgress = s.now, s.now }
 
 // recordSnapshotBegin takes the incarnation from the snapshot, since a controller of an earlier release states it nowhere else.
-func (s *selector) recordSnapshotBegin(cluster string, isFork bool) {
+func (s *selector) recordSnapshotBegin(begin *protocol.SnapshotBegin, isFork bool) {
 	m := &s.master
-	m.clusterHash, m.isDiverged = protocol.HashClusterID(cluster), isFork
+	m.clusterHash, m.epoch, m.isDiverged = protocol.HashClusterID(begin.Cluster), begin.Epoch, isFork
 	m.candidate.clusterHash = m.clusterHash
 }
 
@@ -188,9 +191,20 @@ func (s *selector) findFailure() *leaveReason {
 // hasVerdict reports whether the master or a standby reports a verdict against the master that the agent may follow.
 func (s *selector) hasVerdict() bool {
 	m := &s.master
-	return s.config.Tuning.MasterTimeout == 0 && (m.status.IsFailing(m.peerName) || slices.ContainsFunc(s.contacts, func(c *contact) bool {
-		return c.statusTime > m.helloTime && c.status.IsFailing(m.peerName) && !s.isOtherCluster(c.candidate)
-	})) && s.isDue(s.nextVerdict)
+	var reporter *contact
+	if m.status.IsFailing(m.peerName) {
+		reporter = m.contact
+	}
+	for _, c := range s.contacts {
+		if c.statusTime > m.helloTime && c.status.IsFailing(m.peerName) && !s.isOtherCluster(c.candidate) && (reporter == nil || c.statusTime > reporter.statusTime) {
+			reporter = c
+		}
+	}
+	if reporter == nil || s.config.Tuning.MasterTimeout != 0 {
+		m.stayDeadline = 0
+		return false
+	}
+	return !s.isStaying(&reporter.status) && s.isDue(s.nextVerdict)
 }
 
 func (s *selector) isMasterCutOff() bool {

@@ -47,6 +47,15 @@ func (r *retainedInput) addFrame(frame protocol.Frame) {
 	*r.frames = frame.AppendTo(*r.frames)
 }
 
+// addDeltaEnd ends the frames of a delta that has led input from baseVersion, which may be later than its sender's base.
+func (r *retainedInput) addDeltaEnd(baseVersion uint64, input *reconcile.Input) {
+	if r.frames == nil {
+		r.frames = framePool.Get().(*[]byte)
+	}
+	fence := input.GetFence()
+	*r.frames = protocol.AppendDelta(*r.frames, baseVersion, fence.Version, fence.History, input.GetSummary())
+}
+
 func (r *retainedInput) discardFrames() {
 	if r.frames != nil {
 		*r.frames = (*r.frames)[:0]

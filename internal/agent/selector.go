@@ -95,6 +95,7 @@ type selector struct {
 	candidates []*candidate
 	contacts   []*contact
 	master     master
+	backup     backupChoice
 	// weightedCount is the number of candidates with a weight.
 	weightedCount int
 	// outageStart is set from a fault until a session has been healthy for maxBackoff.
@@ -251,6 +252,9 @@ func (s *selector) ask(c *contact, interval time.Duration) *protocol.Probe {
 
 func (s *selector) probeStandby(c *contact) {
 	probe := s.ask(c, s.getProbeInterval())
+	if c == s.backup.contact {
+		probe.BackupEpoch = s.backup.epoch
+	}
 	if s.master.contact != nil {
 		probe.Master = s.master.peerName
 		// A return waits until the hold-downs of the outage have ended, so that it goes straight to the best

@@ -265,7 +265,7 @@ func (s *session) handleView(frame protocol.Frame) error {
 		isFork := a.table.prepareSnapshot(&begin)
 		s.update(func(selector *selector) {
 			selector.pinnedClusterHash = a.getPinnedClusterHash()
-			selector.recordSnapshotBegin(begin.Cluster, isFork)
+			selector.recordSnapshotBegin(&begin, isFork)
 		})
 	}
 	s.viewSize += frame.GetSize()

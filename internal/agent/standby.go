@@ -28,10 +28,13 @@ func (s *selector) getPreference(c *contact) uint {
 	return uint(slices.Index(s.candidates, c.candidate))
 }
 
-// findStandby returns the most preferred usable contact that satisfies isEligible, or nil.
+// isStandby reports whether c is worth keeping.
+func (s *selector) isStandby(c *contact) bool { return c == s.backup.contact || s.isUsable(c) }
+
+// findStandby returns the most preferred standby that satisfies isEligible, or nil.
 func (s *selector) findStandby(isEligible func(*contact) bool) (found *contact) {
 	for _, c := range s.contacts {
-		if s.isUsable(c) && isEligible(c) && (found == nil || s.getPreference(c) < s.getPreference(found)) {
+		if isEligible(c) && s.isStandby(c) && (found == nil || s.getPreference(c) < s.getPreference(found)) {
 			found = c
 		}
 	}
@@ -61,6 +64,7 @@ func (s *selector) awaitsBetterStandby(found *contact, answerTime instant) bool 
 // master. It dials at most once per reviewInterval.
 func (s *selector) maintainStandby() {
 	isReviewDue := s.isDue(s.nextReview)
+	s.maintainBackup(isReviewDue)
 	if isReviewDue || len(s.contacts) > s.getStandbyCount() {
 		s.closeSpareContacts()
 	}
@@ -82,7 +86,8 @@ func (s *selector) maintainStandby() {
 	for _, c := range s.contacts {
 		// A standby that detects failures reports a verdict unasked, once it knows the master.
 		skipsHeartbeat := hasPreferredMaster && c.status.DetectsFailures && s.isUsable(c) && c.confirmedTime > max(s.master.helloTime, s.now-3*reviewInterval)
-		if c.openTime != 0 && !skipsHeartbeat {
+		isUnconfirmedBackup := c == s.backup.contact && c.status.BackupEpoch != s.backup.epoch
+		if c.openTime != 0 && (!skipsHeartbeat || isUnconfirmedBackup) {
 			s.probeStandby(c)
 		}
 	}
@@ -99,7 +104,7 @@ func (s *selector) dialBetterStandby() {
 	}
 	usableCount := 0
 	for _, c := range s.candidates {
-		if slices.ContainsFunc(s.contacts, func(open *contact) bool { return open.candidate == c && s.isUsable(open) }) {
+		if slices.ContainsFunc(s.contacts, func(open *contact) bool { return open.candidate == c && s.isStandby(open) }) {
 			usableCount++
 		}
 		hasStandby := usableCount >= s.getStandbyCount() || usableCount > 0 && c.Weight == 0

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
@@ -54,6 +56,10 @@ type table struct {
 
 	holdReason, switchError atomic.Pointer[string]
 	driftCount              atomic.Uint64
+
+	waiting           waitingDeltas
+	backupDeltaCount  atomic.Uint64
+	rejectedBackupLog rate.Sometimes
 }
 
 func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logger) (*table, error) {
@@ -62,6 +68,7 @@ func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logge
 		retained: retainedInput{directory: runtimeDirectory, logger: logger}, writeLock: make(chan struct{}, 1), changeSignal: make(chan struct{}, 1),
 	}
 	t.needsSynchronize.Store(true)
+	t.rejectedBackupLog.Interval = 30 * time.Second
 	t.host, _ = target.(vswitch.Host)
 	if t.host != nil {
 		defer t.host.SetViewReader(t.readView)
@@ -113,6 +120,7 @@ func (t *table) fillHello(hello *protocol.Hello, listsPartitions bool) {
 	hello.SwitchVersion = t.getFence().Version
 	if listsPartitions {
 		t.getFollower().FillHello(hello)
+		t.offerContinuation(hello)
 	}
 }
 
@@ -127,6 +135,7 @@ func (t *table) detach() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.getFollower().Detach()
+	t.waiting = waitingDeltas{}
 	t.retained.discardFrames()
 }
 
@@ -230,7 +239,9 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 		defer t.mutex.Unlock()
 		return t.preview.Receive(frame, func(*reconcile.Change) {})
 	}
-	t.retained.addFrame(frame)
+	if frame.Type != protocol.TypeDelta { // commit ends the frames of a delta.
+		t.retained.addFrame(frame)
+	}
 	isInline := false
 	entryCount, err := t.input.Receive(frame, func(change *reconcile.Change) {
 		t.commit(change)
@@ -239,6 +250,10 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 			wait.Signal(t.changeSignal)
 		}
 	})
+	if frame.Type == protocol.TypeDelta {
+		t.retained.discardFrames() // They remain if the backup's delta came first.
+		t.applyWaitingDeltas()
+	}
 	t.mutex.Unlock()
 	if isInline {
 		t.flushUnlessBusy()
@@ -249,6 +264,9 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 // commit adds a verified change of the input to the next write.
 func (t *table) commit(change *reconcile.Change) {
 	phasetrace.RecordSwitch(phasetrace.Received, t.input.GetFence().Hypervisor, t.input.GetFence().Version)
+	if !change.IsSnapshot {
+		t.retained.addDeltaEnd(change.BaseVersion, t.input)
+	}
 	t.retained.save(t.input, change)
 	if slices.ContainsFunc(change.Removed, pipeline.NeedsCompile) || slices.ContainsFunc(change.Added, pipeline.NeedsCompile) {
 		t.needsSynchronize.Store(true)

@@ -127,7 +127,8 @@ func addTuningFlags(flags *pflag.FlagSet, config *controller.Config) {
 	flags.BoolVar(&config.Tuning.DisableAcquireBatching, "disable-acquire-batching", false, "for measurements: commit each agent's epoch as its own log entry")
 	flags.BoolVar(&config.Tuning.DisableDatagrams, "disable-datagrams", false, "send deltas only over TCP, and open no UDP port")
 	flags.BoolVar(&config.Tuning.DisableCoalescing, "disable-coalescing", false, "for measurements: never coalesce a tenant's changes")
-	hideFlags(flags, "disable-fast-election", "disable-acquire-batching", "disable-coalescing")
+	flags.StringVar((*string)(&config.Tuning.BackupPolicy), "backup-policy", "off", "for measurements: when a standby sends in place of a late master: off, adaptive or fixed")
+	hideFlags(flags, "backup-policy", "disable-fast-election", "disable-acquire-batching", "disable-coalescing")
 }
 
 // hideFlags keeps flags that only serve measurements out of the help. docs/benchmark.md lists them.

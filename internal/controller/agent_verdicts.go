@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -23,7 +24,8 @@ func (c *controller) followSuspects(ctx context.Context) {
 		suspects, changed := c.node.GetSuspects()
 		var exported []*protocol.Suspect
 		for _, suspect := range suspects {
-			exported = append(exported, &protocol.Suspect{Name: suspect.Name, IsRecovering: suspect.IsRecovering})
+			isStalled := suspect.Cause == health.CauseSilent || suspect.Cause == health.CauseStarved
+			exported = append(exported, &protocol.Suspect{Name: suspect.Name, IsRecovering: suspect.IsRecovering, IsStalled: isStalled})
 		}
 		c.sessionServer.SetSuspects(exported, c.canDetectFailures())
 		if !wait.SleepUntilSignal(ctx, detectionCheckInterval, changed) {

@@ -52,6 +52,7 @@ type controller struct {
 	ports                 portStatusState
 	callers               callerRegistry
 	denials               denialLog
+	reports               reportSender
 
 	// settingsChanged wakes followMembers.
 	settingsChanged chan struct{}
@@ -105,8 +106,9 @@ func runOnce(ctx context.Context, config Config) error {
 	if c.node == nil {
 		return err
 	}
+	datagramSocket := openDatagramSocket(network, &config, sockets.agent)
 	c.sessionServer = session.NewServer(session.Config{
-		DatagramSocket: openDatagramSocket(network, &config, sockets.agent), Egress: egressScheduler,
+		DatagramSocket: datagramSocket, Backup: c.newBackupConfig(datagramSocket), Egress: egressScheduler,
 		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
 		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.GetHistory, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
 		ReportOverload: c.node.ReportOverload, GetBacklog: func() time.Duration { return c.node.GetReplicaLag().Backlog },
@@ -184,6 +186,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	tasks.Go(func() { c.followMembers(running) })
 	tasks.Go(func() { c.followSuspects(running) })
 	tasks.Go(func() { c.publishZone(running) })
+	tasks.Go(func() { runPeriodically(running, reportRouteInterval, c.resolveReportRoutes) })
 	tasks.Go(func() { c.resignDrainedLeadership(running) })
 	tasks.Go(func() { runPeriodically(running, agentVersionsInterval, c.reportAgentVersions) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })

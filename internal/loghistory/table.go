@@ -12,7 +12,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
+	"sort"
 )
 
 // ID names a log up to some version. 0 means that the log had no name there.
@@ -92,6 +94,21 @@ func (t *Table) GetID(version uint64) ID {
 		return 0
 	}
 	return t.segments[index-1].id
+}
+
+// ScanEnds yields the last version and the ID of each run of equal IDs that ends in [firstVersion, endVersion).
+func (t *Table) ScanEnds(firstVersion, endVersion uint64) iter.Seq2[uint64, ID] {
+	return func(yield func(uint64, ID) bool) {
+		if t == nil {
+			return
+		}
+		index := sort.Search(len(t.segments), func(index int) bool { return t.segments[index].firstIndex > firstVersion })
+		for _, next := range t.segments[index:] {
+			if next.firstIndex > endVersion || !yield(next.firstIndex-1, t.GetID(next.firstIndex-1)) {
+				return
+			}
+		}
+	}
 }
 
 // An encoded table is lastTerm, hasCommand and receiptKey, and then each segment's firstIndex and id.

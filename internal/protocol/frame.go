@@ -43,6 +43,7 @@ const (
 	TypeSegment
 	TypeSketchRequest
 	TypeSketches
+	TypeBackupDelta
 )
 
 // Message is a message that can be framed.
@@ -64,6 +65,7 @@ func (*Query) getFrameType() FrameType         { return TypeQuery }
 func (*Reply) getFrameType() FrameType         { return TypeReply }
 func (*SketchRequest) getFrameType() FrameType { return TypeSketchRequest }
 func (*Sketches) getFrameType() FrameType      { return TypeSketches }
+func (*BackupDelta) getFrameType() FrameType   { return TypeBackupDelta }
 
 // AppendHeader starts a frame with a payload of size bytes.
 func AppendHeader(buffer []byte, frameType FrameType, size int) []byte {

@@ -13,7 +13,7 @@
 //   agent:      Sketches, if requested
 //   controller: Refusal, or SnapshotBegin, blocks..., SnapshotEnd, (blocks..., Delta)...
 //
-// Status, Welcome and Query may occur between any two frames of the controller.
+// Status, Welcome, Query and BackupDelta may occur between any two frames of the controller.
 
 package protocol
 
@@ -156,7 +156,7 @@ func (x Query_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Query_Kind.Descriptor instead.
 func (Query_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type Problem_Scope int32
@@ -214,7 +214,7 @@ func (x Problem_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Problem_Scope.Descriptor instead.
 func (Problem_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Welcome opens a connection, and is repeated when the placement changes.
@@ -396,8 +396,10 @@ type Probe struct {
 	AcceptsRareHeartbeats bool `protobuf:"varint,16,opt,name=accepts_rare_heartbeats,json=acceptsRareHeartbeats,proto3" json:"accepts_rare_heartbeats,omitempty"`
 	// Version 3. In a session: when the agent's current certificate expires, in Unix seconds, if that is soon.
 	CertificateExpiry int64 `protobuf:"varint,80,opt,name=certificate_expiry,json=certificateExpiry,proto3" json:"certificate_expiry,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Version 4. On a standby connection: the controller should be the backup of this epoch, which master serves. 0 ends that.
+	BackupEpoch   uint64 `protobuf:"varint,40,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -545,6 +547,13 @@ func (x *Probe) GetAcceptsRareHeartbeats() bool {
 func (x *Probe) GetCertificateExpiry() int64 {
 	if x != nil {
 		return x.CertificateExpiry
+	}
+	return 0
+}
+
+func (x *Probe) GetBackupEpoch() uint64 {
+	if x != nil {
+		return x.BackupEpoch
 	}
 	return 0
 }
@@ -706,7 +715,11 @@ type Status struct {
 	RepeatsSuspects bool `protobuf:"varint,12,opt,name=repeats_suspects,json=repeatsSuspects,proto3" json:"repeats_suspects,omitempty"`
 	// Version 3. The part of staleness_ms for which a leader has confirmed entries that are not applied yet.
 	// The rest is the time without contact with a leader.
-	BacklogMs     uint32 `protobuf:"varint,11,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	BacklogMs uint32 `protobuf:"varint,11,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	// Version 4. On a standby connection: the controller accepts Probe.backup_epoch.
+	OffersBackup bool `protobuf:"varint,43,opt,name=offers_backup,json=offersBackup,proto3" json:"offers_backup,omitempty"`
+	// Version 4. On a standby connection: the controller is the backup of this epoch, and receives the progress of its master.
+	BackupEpoch   uint64 `protobuf:"varint,44,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,13 +880,29 @@ func (x *Status) GetBacklogMs() uint32 {
 	return 0
 }
 
+func (x *Status) GetOffersBackup() bool {
+	if x != nil {
+		return x.OffersBackup
+	}
+	return false
+}
+
+func (x *Status) GetBackupEpoch() uint64 {
+	if x != nil {
+		return x.BackupEpoch
+	}
+	return 0
+}
+
 // Suspect is a hint. It may be wrong or late.
 type Suspect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The controller appears healthy, but its hold-down has not ended. Agents
 	// do not move to it, and do not leave it. If this is false, it is failing.
-	IsRecovering  bool `protobuf:"varint,2,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	IsRecovering bool `protobuf:"varint,2,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// Version 4. The fault also stops the controller's progress reports, so its agents' backups send in its place.
+	IsStalled     bool `protobuf:"varint,3,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +951,13 @@ func (x *Suspect) GetIsRecovering() bool {
 	return false
 }
 
+func (x *Suspect) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
 // Hello asks for a new epoch. The agent has left all earlier ones.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -954,7 +990,10 @@ type Hello struct {
 	ResumedPartitions []uint64 `protobuf:"varint,31,rep,packed,name=resumed_partitions,json=resumedPartitions,proto3" json:"resumed_partitions,omitempty"`
 	LastKeys          []uint64 `protobuf:"fixed64,32,rep,packed,name=last_keys,json=lastKeys,proto3" json:"last_keys,omitempty"`
 	// Optional in version 4. The agent's --tunnel-ip, which only the API passes on.
-	TunnelIp      uint32 `protobuf:"fixed32,60,opt,name=tunnel_ip,json=tunnelIp,proto3" json:"tunnel_ip,omitempty"`
+	TunnelIp uint32 `protobuf:"fixed32,60,opt,name=tunnel_ip,json=tunnelIp,proto3" json:"tunnel_ip,omitempty"`
+	// Version 4. The history ID and the low half of the view's digest at switch_version. With them, the snapshot may be a continuation.
+	SwitchHistory uint64 `protobuf:"fixed64,40,opt,name=switch_history,json=switchHistory,proto3" json:"switch_history,omitempty"`
+	DigestLow     uint64 `protobuf:"fixed64,41,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1143,20 @@ func (x *Hello) GetLastKeys() []uint64 {
 func (x *Hello) GetTunnelIp() uint32 {
 	if x != nil {
 		return x.TunnelIp
+	}
+	return 0
+}
+
+func (x *Hello) GetSwitchHistory() uint64 {
+	if x != nil {
+		return x.SwitchHistory
+	}
+	return 0
+}
+
+func (x *Hello) GetDigestLow() uint64 {
+	if x != nil {
+		return x.DigestLow
 	}
 	return 0
 }
@@ -1400,9 +1453,11 @@ type SnapshotBegin struct {
 	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Version 2. The controller's history ID at Hello.switch_version. If it is not
 	// the switch's, the log has forked, and the agent holds its table.
-	BaseHistory   uint64 `protobuf:"fixed64,4,opt,name=base_history,json=baseHistory,proto3" json:"base_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BaseHistory uint64 `protobuf:"fixed64,4,opt,name=base_history,json=baseHistory,proto3" json:"base_history,omitempty"`
+	// Version 4. The snapshot keeps every partition that it does not mention.
+	IsContinuation bool `protobuf:"varint,5,opt,name=is_continuation,json=isContinuation,proto3" json:"is_continuation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotBegin) Reset() {
@@ -1461,6 +1516,13 @@ func (x *SnapshotBegin) GetBaseHistory() uint64 {
 		return x.BaseHistory
 	}
 	return 0
+}
+
+func (x *SnapshotBegin) GetIsContinuation() bool {
+	if x != nil {
+		return x.IsContinuation
+	}
+	return false
 }
 
 // SnapshotEnd proves the snapshot complete. It alone authorizes a sweep.
@@ -1567,9 +1629,11 @@ type Delta struct {
 	DigestHigh  uint64                 `protobuf:"fixed64,4,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
 	DigestLow   uint64                 `protobuf:"fixed64,5,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
 	// Version 2. The history ID of version.
-	History       uint64 `protobuf:"fixed64,6,opt,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History uint64 `protobuf:"fixed64,6,opt,name=history,proto3" json:"history,omitempty"`
+	// Version 4. The other history IDs since base_version, oldest first. A backup may have taken the agent to any of those versions.
+	EarlierHistories []*HistorySpan `protobuf:"bytes,7,rep,name=earlier_histories,json=earlierHistories,proto3" json:"earlier_histories,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
@@ -1644,6 +1708,139 @@ func (x *Delta) GetHistory() uint64 {
 	return 0
 }
 
+func (x *Delta) GetEarlierHistories() []*HistorySpan {
+	if x != nil {
+		return x.EarlierHistories
+	}
+	return nil
+}
+
+// Version 4. HistorySpan is the history ID of the versions up to last_version, since the previous span.
+type HistorySpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastVersion   uint64                 `protobuf:"varint,1,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	History       uint64                 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistorySpan) Reset() {
+	*x = HistorySpan{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistorySpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistorySpan) ProtoMessage() {}
+
+func (x *HistorySpan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistorySpan.ProtoReflect.Descriptor instead.
+func (*HistorySpan) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HistorySpan) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *HistorySpan) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+// Version 4. BackupDelta has changes that the agent's master has not sent in time. It answers Probe.backup_epoch.
+type BackupDelta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// HashClusterID of the sender's incarnation.
+	ClusterHash uint64 `protobuf:"fixed64,1,opt,name=cluster_hash,json=clusterHash,proto3" json:"cluster_hash,omitempty"`
+	// The hypervisor's epoch at the delta's version.
+	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// An entry.Chunk. It may repeat changes that the agent has.
+	Blocks []byte `protobuf:"bytes,3,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	// It has no base_version, and its earlier_histories reach back to the agent's last Probe.
+	Delta         *Delta `protobuf:"bytes,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupDelta) Reset() {
+	*x = BackupDelta{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupDelta) ProtoMessage() {}
+
+func (x *BackupDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupDelta.ProtoReflect.Descriptor instead.
+func (*BackupDelta) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *BackupDelta) GetClusterHash() uint64 {
+	if x != nil {
+		return x.ClusterHash
+	}
+	return 0
+}
+
+func (x *BackupDelta) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *BackupDelta) GetBlocks() []byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *BackupDelta) GetDelta() *Delta {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
 // Query is an operator's request, relayed by the master.
 type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1666,7 +1863,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[16]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1875,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[16]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1888,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Query) GetId() uint64 {
@@ -1780,7 +1977,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[17]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1989,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[17]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2002,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1926,7 +2123,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[18]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2135,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[18]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2148,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Health) GetProblems() []*Problem {
@@ -2008,7 +2205,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[19]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2217,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[19]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2230,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Problem) GetScope() Problem_Scope {
@@ -2072,7 +2269,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xb4\x05\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xd7\x05\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -2093,7 +2290,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06master\x18\x0e \x01(\tR\x06master\x12'\n" +
 	"\x0frequests_status\x18\x0f \x01(\bR\x0erequestsStatus\x126\n" +
 	"\x17accepts_rare_heartbeats\x18\x10 \x01(\bR\x15acceptsRareHeartbeats\x12-\n" +
-	"\x12certificate_expiry\x18P \x01(\x03R\x11certificateExpiry\"K\n" +
+	"\x12certificate_expiry\x18P \x01(\x03R\x11certificateExpiry\x12!\n" +
+	"\fbackup_epoch\x18( \x01(\x04R\vbackupEpoch\"K\n" +
 	"\vWriteReport\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -2101,7 +2299,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\x8a\x05\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xd2\x05\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -2123,10 +2321,14 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\rsession_count\x18< \x01(\rR\fsessionCount\x12)\n" +
 	"\x10repeats_suspects\x18\f \x01(\bR\x0frepeatsSuspects\x12\x1d\n" +
 	"\n" +
-	"backlog_ms\x18\v \x01(\rR\tbacklogMs\"B\n" +
+	"backlog_ms\x18\v \x01(\rR\tbacklogMs\x12#\n" +
+	"\roffers_backup\x18+ \x01(\bR\foffersBackup\x12!\n" +
+	"\fbackup_epoch\x18, \x01(\x04R\vbackupEpoch\"a\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\x97\x05\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x03 \x01(\bR\tisStalled\"\xdd\x05\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -2151,7 +2353,10 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"is_resumed\x18\x1e \x01(\bR\tisResumed\x12-\n" +
 	"\x12resumed_partitions\x18\x1f \x03(\x04R\x11resumedPartitions\x12\x1b\n" +
 	"\tlast_keys\x18  \x03(\x06R\blastKeys\x12\x1b\n" +
-	"\ttunnel_ip\x18< \x01(\aR\btunnelIp\"\xc4\x02\n" +
+	"\ttunnel_ip\x18< \x01(\aR\btunnelIp\x12%\n" +
+	"\x0eswitch_history\x18( \x01(\x06R\rswitchHistory\x12\x1d\n" +
+	"\n" +
+	"digest_low\x18) \x01(\x06R\tdigestLow\"\xc4\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2178,14 +2383,15 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\bsketches\x18\x01 \x03(\v2\x1c.holdfast.protocol.v1.SketchR\bsketches\"<\n" +
 	"\x06Sketch\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x04R\tpartition\x12\x14\n" +
-	"\x05cells\x18\x02 \x03(\x06R\x05cells\"\x82\x01\n" +
+	"\x05cells\x18\x02 \x03(\x06R\x05cells\"\xab\x01\n" +
 	"\rSnapshotBegin\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x02 \x01(\tR\n" +
 	"hypervisor\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12!\n" +
-	"\fbase_history\x18\x04 \x01(\x06R\vbaseHistory\"\xd2\x01\n" +
+	"\fbase_history\x18\x04 \x01(\x06R\vbaseHistory\x12'\n" +
+	"\x0fis_continuation\x18\x05 \x01(\bR\x0eisContinuation\"\xd2\x01\n" +
 	"\vSnapshotEnd\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2196,7 +2402,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x06 \x01(\x06R\tdigestLow\x12\x18\n" +
-	"\ahistory\x18\a \x01(\x06R\ahistory\"\xbf\x01\n" +
+	"\ahistory\x18\a \x01(\x06R\ahistory\"\x8f\x02\n" +
 	"\x05Delta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -2206,7 +2412,16 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x05 \x01(\x06R\tdigestLow\x12\x18\n" +
-	"\ahistory\x18\x06 \x01(\x06R\ahistory\"\x86\x03\n" +
+	"\ahistory\x18\x06 \x01(\x06R\ahistory\x12N\n" +
+	"\x11earlier_histories\x18\a \x03(\v2!.holdfast.protocol.v1.HistorySpanR\x10earlierHistories\"J\n" +
+	"\vHistorySpan\x12!\n" +
+	"\flast_version\x18\x01 \x01(\x04R\vlastVersion\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\x91\x01\n" +
+	"\vBackupDelta\x12!\n" +
+	"\fcluster_hash\x18\x01 \x01(\x06R\vclusterHash\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06blocks\x18\x03 \x01(\fR\x06blocks\x121\n" +
+	"\x05delta\x18\x04 \x01(\v2\x1b.holdfast.protocol.v1.DeltaR\x05delta\"\x86\x03\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x04kind\x18\x02 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12\x14\n" +
@@ -2276,7 +2491,7 @@ func file_internal_protocol_protocol_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_protocol_proto_goTypes = []any{
 	(Refusal_Reason)(0),     // 0: holdfast.protocol.v1.Refusal.Reason
 	(Query_Kind)(0),         // 1: holdfast.protocol.v1.Query.Kind
@@ -2297,30 +2512,34 @@ var file_internal_protocol_protocol_proto_goTypes = []any{
 	(*SnapshotBegin)(nil),   // 16: holdfast.protocol.v1.SnapshotBegin
 	(*SnapshotEnd)(nil),     // 17: holdfast.protocol.v1.SnapshotEnd
 	(*Delta)(nil),           // 18: holdfast.protocol.v1.Delta
-	(*Query)(nil),           // 19: holdfast.protocol.v1.Query
-	(*Reply)(nil),           // 20: holdfast.protocol.v1.Reply
-	(*Health)(nil),          // 21: holdfast.protocol.v1.Health
-	(*Problem)(nil),         // 22: holdfast.protocol.v1.Problem
+	(*HistorySpan)(nil),     // 19: holdfast.protocol.v1.HistorySpan
+	(*BackupDelta)(nil),     // 20: holdfast.protocol.v1.BackupDelta
+	(*Query)(nil),           // 21: holdfast.protocol.v1.Query
+	(*Reply)(nil),           // 22: holdfast.protocol.v1.Reply
+	(*Health)(nil),          // 23: holdfast.protocol.v1.Health
+	(*Problem)(nil),         // 24: holdfast.protocol.v1.Problem
 }
 var file_internal_protocol_protocol_proto_depIdxs = []int32{
 	4,  // 0: holdfast.protocol.v1.Welcome.controllers:type_name -> holdfast.protocol.v1.Placement
 	7,  // 1: holdfast.protocol.v1.Probe.writes:type_name -> holdfast.protocol.v1.Writes
 	6,  // 2: holdfast.protocol.v1.Probe.write_report:type_name -> holdfast.protocol.v1.WriteReport
-	21, // 3: holdfast.protocol.v1.Probe.health:type_name -> holdfast.protocol.v1.Health
+	23, // 3: holdfast.protocol.v1.Probe.health:type_name -> holdfast.protocol.v1.Health
 	9,  // 4: holdfast.protocol.v1.Status.suspects:type_name -> holdfast.protocol.v1.Suspect
 	0,  // 5: holdfast.protocol.v1.Refusal.reason:type_name -> holdfast.protocol.v1.Refusal.Reason
 	13, // 6: holdfast.protocol.v1.SketchRequest.partitions:type_name -> holdfast.protocol.v1.RequestedSketch
 	15, // 7: holdfast.protocol.v1.Sketches.sketches:type_name -> holdfast.protocol.v1.Sketch
-	1,  // 8: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	7,  // 9: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
-	21, // 10: holdfast.protocol.v1.Reply.health:type_name -> holdfast.protocol.v1.Health
-	22, // 11: holdfast.protocol.v1.Health.problems:type_name -> holdfast.protocol.v1.Problem
-	2,  // 12: holdfast.protocol.v1.Problem.scope:type_name -> holdfast.protocol.v1.Problem.Scope
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	19, // 8: holdfast.protocol.v1.Delta.earlier_histories:type_name -> holdfast.protocol.v1.HistorySpan
+	18, // 9: holdfast.protocol.v1.BackupDelta.delta:type_name -> holdfast.protocol.v1.Delta
+	1,  // 10: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	7,  // 11: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
+	23, // 12: holdfast.protocol.v1.Reply.health:type_name -> holdfast.protocol.v1.Health
+	24, // 13: holdfast.protocol.v1.Health.problems:type_name -> holdfast.protocol.v1.Problem
+	2,  // 14: holdfast.protocol.v1.Problem.scope:type_name -> holdfast.protocol.v1.Problem.Scope
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_protocol_proto_init() }
@@ -2334,7 +2553,7 @@ func file_internal_protocol_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_protocol_proto_rawDesc), len(file_internal_protocol_protocol_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

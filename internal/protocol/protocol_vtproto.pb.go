@@ -88,6 +88,7 @@ func (m *Probe) CloneVT() *Probe {
 	r.RequestsStatus = m.RequestsStatus
 	r.AcceptsRareHeartbeats = m.AcceptsRareHeartbeats
 	r.CertificateExpiry = m.CertificateExpiry
+	r.BackupEpoch = m.BackupEpoch
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -162,6 +163,8 @@ func (m *Status) CloneVT() *Status {
 	r.SessionCount = m.SessionCount
 	r.RepeatsSuspects = m.RepeatsSuspects
 	r.BacklogMs = m.BacklogMs
+	r.OffersBackup = m.OffersBackup
+	r.BackupEpoch = m.BackupEpoch
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -192,6 +195,7 @@ func (m *Suspect) CloneVT() *Suspect {
 	r := new(Suspect)
 	r.Name = m.Name
 	r.IsRecovering = m.IsRecovering
+	r.IsStalled = m.IsStalled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -221,6 +225,8 @@ func (m *Hello) CloneVT() *Hello {
 	r.AcceptsDatagrams = m.AcceptsDatagrams
 	r.IsResumed = m.IsResumed
 	r.TunnelIp = m.TunnelIp
+	r.SwitchHistory = m.SwitchHistory
+	r.DigestLow = m.DigestLow
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -373,6 +379,7 @@ func (m *SnapshotBegin) CloneVT() *SnapshotBegin {
 	r.Hypervisor = m.Hypervisor
 	r.Epoch = m.Epoch
 	r.BaseHistory = m.BaseHistory
+	r.IsContinuation = m.IsContinuation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -418,6 +425,13 @@ func (m *Delta) CloneVT() *Delta {
 	r.DigestHigh = m.DigestHigh
 	r.DigestLow = m.DigestLow
 	r.History = m.History
+	if rhs := m.EarlierHistories; rhs != nil {
+		tmpContainer := make([]*HistorySpan, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierHistories = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -426,6 +440,48 @@ func (m *Delta) CloneVT() *Delta {
 }
 
 func (m *Delta) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *HistorySpan) CloneVT() *HistorySpan {
+	if m == nil {
+		return (*HistorySpan)(nil)
+	}
+	r := new(HistorySpan)
+	r.LastVersion = m.LastVersion
+	r.History = m.History
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *HistorySpan) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *BackupDelta) CloneVT() *BackupDelta {
+	if m == nil {
+		return (*BackupDelta)(nil)
+	}
+	r := new(BackupDelta)
+	r.ClusterHash = m.ClusterHash
+	r.Epoch = m.Epoch
+	r.Delta = m.Delta.CloneVT()
+	if rhs := m.Blocks; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Blocks = tmpBytes
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *BackupDelta) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -682,6 +738,9 @@ func (this *Probe) EqualVT(that *Probe) bool {
 	if this.AcceptsRareHeartbeats != that.AcceptsRareHeartbeats {
 		return false
 	}
+	if this.BackupEpoch != that.BackupEpoch {
+		return false
+	}
 	if this.CertificateExpiry != that.CertificateExpiry {
 		return false
 	}
@@ -813,6 +872,12 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.ClusterHash != that.ClusterHash {
 		return false
 	}
+	if this.OffersBackup != that.OffersBackup {
+		return false
+	}
+	if this.BackupEpoch != that.BackupEpoch {
+		return false
+	}
 	if this.SessionCount != that.SessionCount {
 		return false
 	}
@@ -836,6 +901,9 @@ func (this *Suspect) EqualVT(that *Suspect) bool {
 		return false
 	}
 	if this.IsRecovering != that.IsRecovering {
+		return false
+	}
+	if this.IsStalled != that.IsStalled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -925,6 +993,12 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.SwitchHistory != that.SwitchHistory {
+		return false
+	}
+	if this.DigestLow != that.DigestLow {
+		return false
 	}
 	if this.TunnelIp != that.TunnelIp {
 		return false
@@ -1107,6 +1181,9 @@ func (this *SnapshotBegin) EqualVT(that *SnapshotBegin) bool {
 	if this.BaseHistory != that.BaseHistory {
 		return false
 	}
+	if this.IsContinuation != that.IsContinuation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1178,11 +1255,78 @@ func (this *Delta) EqualVT(that *Delta) bool {
 	if this.History != that.History {
 		return false
 	}
+	if len(this.EarlierHistories) != len(that.EarlierHistories) {
+		return false
+	}
+	for i, vx := range this.EarlierHistories {
+		vy := that.EarlierHistories[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &HistorySpan{}
+			}
+			if q == nil {
+				q = &HistorySpan{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Delta) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Delta)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *HistorySpan) EqualVT(that *HistorySpan) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.LastVersion != that.LastVersion {
+		return false
+	}
+	if this.History != that.History {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *HistorySpan) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*HistorySpan)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *BackupDelta) EqualVT(that *BackupDelta) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ClusterHash != that.ClusterHash {
+		return false
+	}
+	if this.Epoch != that.Epoch {
+		return false
+	}
+	if string(this.Blocks) != string(that.Blocks) {
+		return false
+	}
+	if !this.Delta.EqualVT(that.Delta) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *BackupDelta) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*BackupDelta)
 	if !ok {
 		return false
 	}
@@ -1547,6 +1691,13 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.BackupEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.AcceptsRareHeartbeats {
 		i--
 		if m.AcceptsRareHeartbeats {
@@ -1805,6 +1956,25 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.BackupEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.OffersBackup {
+		i--
+		if m.OffersBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ClusterHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterHash))
@@ -1988,6 +2158,16 @@ func (m *Suspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStalled {
+		i--
+		if m.IsStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsRecovering {
 		i--
 		if m.IsRecovering {
@@ -2045,6 +2225,22 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe5
+	}
+	if m.DigestLow != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DigestLow))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.SwitchHistory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SwitchHistory))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if len(m.LastKeys) > 0 {
 		for iNdEx := len(m.LastKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2482,6 +2678,16 @@ func (m *SnapshotBegin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsContinuation {
+		i--
+		if m.IsContinuation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.BaseHistory != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BaseHistory))
@@ -2613,6 +2819,18 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EarlierHistories) > 0 {
+		for iNdEx := len(m.EarlierHistories) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EarlierHistories[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.History != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
@@ -2645,6 +2863,111 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseVersion))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *HistorySpan) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *HistorySpan) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *HistorySpan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.History != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.History))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.LastVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVersion))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *BackupDelta) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *BackupDelta) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *BackupDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Delta != nil {
+		size, err := m.Delta.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.Blocks) > 0 {
+		i -= len(m.Blocks)
+		copy(dAtA[i:], m.Blocks)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Blocks)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.ClusterHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterHash))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -3128,6 +3451,9 @@ func (m *Probe) SizeVT() (n int) {
 	if m.AcceptsRareHeartbeats {
 		n += 3
 	}
+	if m.BackupEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupEpoch))
+	}
 	if m.CertificateExpiry != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiry))
 	}
@@ -3231,6 +3557,12 @@ func (m *Status) SizeVT() (n int) {
 	if m.ClusterHash != 0 {
 		n += 10
 	}
+	if m.OffersBackup {
+		n += 3
+	}
+	if m.BackupEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupEpoch))
+	}
 	if m.SessionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionCount))
 	}
@@ -3249,6 +3581,9 @@ func (m *Suspect) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsRecovering {
+		n += 2
+	}
+	if m.IsStalled {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3318,6 +3653,12 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if len(m.LastKeys) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LastKeys)*8)) + len(m.LastKeys)*8
+	}
+	if m.SwitchHistory != 0 {
+		n += 10
+	}
+	if m.DigestLow != 0 {
+		n += 10
 	}
 	if m.TunnelIp != 0 {
 		n += 6
@@ -3440,6 +3781,9 @@ func (m *SnapshotBegin) SizeVT() (n int) {
 	if m.BaseHistory != 0 {
 		n += 9
 	}
+	if m.IsContinuation {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3499,6 +3843,52 @@ func (m *Delta) SizeVT() (n int) {
 	}
 	if m.History != 0 {
 		n += 9
+	}
+	if len(m.EarlierHistories) > 0 {
+		for _, e := range m.EarlierHistories {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *HistorySpan) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LastVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastVersion))
+	}
+	if m.History != 0 {
+		n += 9
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *BackupDelta) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ClusterHash != 0 {
+		n += 9
+	}
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	l = len(m.Blocks)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Delta != nil {
+		l = m.Delta.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4385,6 +4775,25 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsRareHeartbeats = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupEpoch", wireType)
+			}
+			m.BackupEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CertificateExpiry", wireType)
@@ -4996,6 +5405,45 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffersBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OffersBackup = bool(v != 0)
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupEpoch", wireType)
+			}
+			m.BackupEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionCount", wireType)
@@ -5118,6 +5566,26 @@ func (m *Suspect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovering = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5684,6 +6152,26 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastKeys", wireType)
 			}
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchHistory", wireType)
+			}
+			m.SwitchHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SwitchHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DigestLow", wireType)
+			}
+			m.DigestLow = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DigestLow = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TunnelIp", wireType)
@@ -6403,6 +6891,26 @@ func (m *SnapshotBegin) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BaseHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsContinuation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsContinuation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6711,6 +7219,270 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 			}
 			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierHistories", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierHistories = append(m.EarlierHistories, &HistorySpan{})
+			if err := m.EarlierHistories[len(m.EarlierHistories)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *HistorySpan) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: HistorySpan: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: HistorySpan: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastVersion", wireType)
+			}
+			m.LastVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			m.History = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.History = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *BackupDelta) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: BackupDelta: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: BackupDelta: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterHash", wireType)
+			}
+			m.ClusterHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blocks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Blocks = append(m.Blocks[:0], dAtA[iNdEx:postIndex]...)
+			if m.Blocks == nil {
+				m.Blocks = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delta", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Delta == nil {
+				m.Delta = &Delta{}
+			}
+			if err := m.Delta.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

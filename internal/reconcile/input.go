@@ -62,13 +62,19 @@ type Input struct {
 	wastedSize uint64
 	// fingerprintSeed is from the last SketchRequest.
 	fingerprintSeed entry.Seed
+	// masterVersion is that of the master's last snapshot or delta. A backup may have taken fence beyond it.
+	masterVersion uint64
+	// isContinuation means that the snapshot in progress marks no partition.
+	isContinuation bool
 }
 
 // Change is the net effect of a verified snapshot or delta. An entry whose
 // value changed is in both lists.
 type Change struct {
 	Removed, Added []entry.Record
-	IsSnapshot     bool
+	// BaseVersion is the input's version before the change.
+	BaseVersion uint64
+	IsSnapshot  bool
 	// IsFirst means that the input had no snapshot before.
 	IsFirst bool
 	// IsReplayable means that the frames since the last Change or Detach alone give this one, to an
@@ -176,7 +182,7 @@ func (in *Input) beginSnapshot(payload []byte) error {
 	}
 	in.seed = entry.NewSeed(begin.Cluster)
 	in.generation++
-	in.phase = phaseSnapshot
+	in.phase, in.isContinuation = phaseSnapshot, begin.IsContinuation
 	return nil
 }
 
@@ -288,12 +294,14 @@ func (in *Input) endSnapshot(payload []byte, commit func(*Change)) error {
 			in.replacePartition(staged, 0)
 		}
 	}
-	for id, p := range in.partitions.All() {
-		if p.generation != in.generation {
-			in.replacePartition(in.stagePartition(entry.PartitionID(id[0])), 0)
+	if !in.isContinuation {
+		for id, p := range in.partitions.All() {
+			if p.generation != in.generation {
+				in.replacePartition(in.stagePartition(entry.PartitionID(id[0])), 0)
+			}
 		}
 	}
-	in.next.Version, in.next.History = end.Version, loghistory.ID(end.History)
+	in.next.Version, in.next.History, in.masterVersion = end.Version, loghistory.ID(end.History), end.Version
 	return in.commitStage(in.next, entry.Summary{Count: end.EntryCount, DigestHigh: end.DigestHigh, DigestLow: end.DigestLow}, commit)
 }
 
@@ -302,12 +310,14 @@ func (in *Input) endDelta(payload []byte, commit func(*Change)) error {
 	if err := delta.UnmarshalVT(payload); err != nil {
 		return err
 	}
-	if delta.BaseVersion != in.fence.Version || delta.Version < delta.BaseVersion {
-		return fmt.Errorf("%w: delta from version %d to %d, input version %d", ErrSequence, delta.BaseVersion, delta.Version, in.fence.Version)
+	if delta.BaseVersion != in.masterVersion || delta.Version < delta.BaseVersion {
+		return fmt.Errorf("%w: delta from version %d to %d, input version %d", ErrSequence, delta.BaseVersion, delta.Version, in.masterVersion)
 	}
-	fence := in.fence
-	fence.Version, fence.History = delta.Version, loghistory.ID(delta.History)
-	return in.commitStage(fence, entry.Summary{Count: delta.EntryCount, DigestHigh: delta.DigestHigh, DigestLow: delta.DigestLow}, commit)
+	in.masterVersion = delta.Version
+	if delta.BaseVersion != in.fence.Version {
+		return in.endOvertakenDelta(&delta, commit)
+	}
+	return in.commitDelta(&delta, commit)
 }
 
 // commitStage applies the staged changes if they lead to the expected summary.
@@ -323,7 +333,7 @@ func (in *Input) commitStage(fence vswitch.Fence, expected entry.Summary, commit
 	removedCount := putCount + int(summary.Count) - int(min(expected.Count, summary.Count+uint64(putCount)))
 	*change = Change{
 		Removed: slices.Grow(change.Removed[:0], removedCount), Added: slices.Grow(change.Added[:0], putCount),
-		IsSnapshot: in.phase == phaseSnapshot, IsFirst: !in.fence.IsPinned(), IsReplayable: !in.stage.needsContext,
+		BaseVersion: in.fence.Version, IsSnapshot: in.phase == phaseSnapshot, IsFirst: !in.fence.IsPinned(), IsReplayable: !in.stage.needsContext,
 	}
 	for index := range staged {
 		staged[index].collectChange(in.seed, change)

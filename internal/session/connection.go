@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/transport/connlimit"
@@ -57,6 +58,8 @@ type connection struct {
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
 	standby      standbyState
+	// binding is nil unless the connection is a backup. It changes only under Server.mutex.
+	binding atomic.Pointer[binding]
 
 	// Server.mutex guards the following fields.
 	state       state
@@ -101,6 +104,8 @@ type connection struct {
 	tunnelIP     uint32
 	inventory    *view.Inventory
 	acquireNonce uint64
+	// continuation is nil unless subscriber is from a binding. It then has the changes that precede the subscriber's.
+	continuation []entry.Chunk
 	// subscribed is nil, or is closed when the subscription that the last Hello started has been made.
 	subscribed chan struct{}
 	// sketchAnswers is nil until a SketchRequest has been queued.
@@ -214,6 +219,7 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 		c.server.recordVersionReport(c.hypervisor, probe)
 		c.server.switchWrites.addReport(c.hypervisor, probe.WriteReport)
 		if !c.hasSentHello {
+			defer c.updateBinding(probe)
 			return c.answerProbe(probe)
 		}
 		c.server.mutex.Run(func() { c.recordProbe(probe) })
@@ -293,6 +299,7 @@ func (c *connection) end(refusal *protocol.Refusal) {
 		return
 	}
 	c.state = stateEnded
+	c.endBinding()
 	delete(c.server.acquiring, c.acquireNonce)
 	if c.server.sessions[c.hypervisor] == c {
 		delete(c.server.sessions, c.hypervisor)

@@ -44,6 +44,9 @@ func (srv *Server) receiveDatagrams(ctx context.Context) {
 			return
 		}
 		stream, isFound := srv.streams.Load(datagram.GetSessionID(buffer[:max(size, 0)]))
+		if err == nil && !isFound {
+			srv.ReceiveReport(buffer[:size])
+		}
 		if err != nil || !isFound {
 			continue
 		}

@@ -67,6 +67,7 @@ func (srv *Server) handleHello(c *connection, hello *protocol.Hello, inventory *
 	srv.acquireQueue = append(srv.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
 	wait.Signal(srv.acquireSignal)
 	// The view is traversed while the Acquire commits, which after a leader's crash takes an election.
+	c.continueBinding(hello)
 	srv.queueSubscription(c)
 	return nil
 }
@@ -148,6 +149,7 @@ func (srv *Server) proposeBatch(ctx context.Context, batch []Acquire) {
 // applied the entry that granted the epoch, so its snapshot cannot be older.
 func (srv *Server) applyAcquisition(acquisition Acquisition) {
 	if acquisition.Granted {
+		srv.endSupersededBindings(acquisition.Hypervisor, acquisition.Epoch)
 		srv.epochs[acquisition.Hypervisor] = srv.epochs[acquisition.Hypervisor].recordEpoch(acquisition.Epoch, time.Now())
 	}
 	if previous := srv.sessions[acquisition.Hypervisor]; previous != nil && acquisition.Granted {

@@ -56,11 +56,13 @@ type Statistics struct {
 	Bulk egress.Statistics
 
 	SessionsStarted uint64
-	HellosRefused   uint64
-	MessagesSent    uint64
-	MessagesByCause map[string]uint64
-	BytesByCause    map[string]uint64
-	DatagramsSent   uint64
+	// BackupsContinued counts the Hellos that a backup has answered without a new subscription.
+	BackupsContinued uint64
+	HellosRefused    uint64
+	MessagesSent     uint64
+	MessagesByCause  map[string]uint64
+	BytesByCause     map[string]uint64
+	DatagramsSent    uint64
 	// DatagramFallbacks counts the times that a session has moved from UDP to TCP.
 	DatagramFallbacks uint64
 	BytesSent         uint64

@@ -163,6 +163,9 @@ func (r *round) appendOutput(c *connection, now time.Time, status *protocol.Stat
 	probedVersion := c.probedVersion
 	if r.appendSessionFrames(c, now, status, hasBudget) {
 		delivery, reason = datagram.DeliveryUrgent, causeDelta
+		if c.state == stateStandby {
+			reason = causeBackupDelta
+		}
 		r.pacer.AddPackets(countPackets(len(r.frames) - start))
 	}
 	if c.probedVersion != probedVersion {
@@ -208,7 +211,7 @@ func (r *round) write() {
 func (r *round) appendSessionFrames(c *connection, now time.Time, status *protocol.Status, hasBudget bool) (hasChanges bool) {
 	if c.state == stateStandby || c.state == stateEnded {
 		r.changes.remove(c)
-		return false
+		return r.appendBackupDelta(c, now, hasBudget)
 	}
 	srv := r.server
 	statusDue := c.isHeartbeatDue(now, status)
@@ -266,5 +269,13 @@ func (r *round) appendDelta(c *connection) {
 }
 
 func (c *connection) appendDeltaFrame(buffer []byte, baseVersion uint64, changes view.Changes) []byte {
-	return protocol.AppendDelta(buffer, baseVersion, changes.Version, c.server.getHistoryID(changes.Version), changes.Summary)
+	table, summary := c.server.config.GetHistory(), changes.Summary
+	history := table.GetID(changes.Version)
+	if table.GetID(baseVersion) == history || !c.server.backups.isOffered.Load() {
+		return protocol.AppendDelta(buffer, baseVersion, changes.Version, history, summary)
+	}
+	return protocol.AppendMessage(buffer, &protocol.Delta{
+		BaseVersion: baseVersion, Version: changes.Version, History: uint64(history), EarlierHistories: protocol.ListEarlierHistories(table, baseVersion, changes.Version),
+		EntryCount: summary.Count, DigestHigh: summary.DigestHigh, DigestLow: summary.DigestLow,
+	})
 }

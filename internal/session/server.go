@@ -60,6 +60,7 @@ type Config struct {
 	ProposeAcquire func(ctx context.Context, requests []Acquire) error
 	// DatagramSocket has the port of the listener, and Serve closes it. If it is nil, sessions use only TCP.
 	DatagramSocket datagram.Socket
+	Backup         BackupConfig
 	// Egress is shared with the controller's other bulk writers. Nil means one of the server's own.
 	Egress *egress.Scheduler
 	Tuning Tuning
@@ -82,6 +83,8 @@ type Tuning struct {
 	// DisableAcquireBatching commits each Acquire as its own log entry. It only
 	// serves to measure batching: see journal/failover-levers.md.
 	DisableAcquireBatching bool
+	// BackupPolicy makes standbys send what a master has not sent in time: see journal/two-sources.md.
+	BackupPolicy BackupPolicy
 }
 
 // Server serves all agent connections of one controller.
@@ -95,6 +98,7 @@ type Server struct {
 	holdDown         holdDown
 	frameBudget      frameBudget
 	versionReports   versionReportTable
+	backups          backupState
 	returnLimiter    *rate.Limiter
 	leaveLimiter     *rate.Limiter
 	receiptLimiter   *rate.Limiter
@@ -164,6 +168,7 @@ func NewServer(config Config) *Server {
 		epochs:           map[string]epochHistory{},
 	}
 	server.sender = newSender(server)
+	server.backups.initialize()
 	return server
 }
 
@@ -177,6 +182,7 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 	group.Go(func() { srv.proposeAcquires(ctx) })
 	group.Go(func() { srv.sender.run(ctx) })
+	group.Go(func() { srv.exchangeProgress(ctx) })
 	if srv.config.DatagramSocket != nil {
 		group.Go(func() { srv.receiveDatagrams(ctx) })
 	}
@@ -234,6 +240,7 @@ func (srv *Server) Publish(publications ...Publication) {
 		srv.sender.scheduleChange(now, publication.Tenant)
 		phasetrace.RecordLog(phasetrace.Published, publication.Version)
 		srv.versions = srv.versions.recordVersion(publication.Version, now)
+		srv.backups.recordVersion(publication.Version, now)
 	}
 }
 
@@ -252,6 +259,7 @@ func (srv *Server) Reset(version uint64, state iter.Seq[*view.Update]) {
 			c.end(&protocol.Refusal{Reason: protocol.Refusal_REASON_RESYNCHRONIZE, Detail: "the controller loaded a checkpoint"})
 		}
 		c.subscriber = nil
+		c.detachBinding()
 	}
 	srv.store, srv.clusterID, srv.versions = store, clusterID, srv.versions.recordVersion(version, time.Now())
 	srv.hasState.Store(true)

@@ -32,19 +32,21 @@ func (t *transferContent) appendNext(buffer []byte, size int) (frames []byte, is
 func (srv *Server) takeSnapshot(c *connection) *transferContent {
 	var begin *protocol.SnapshotBegin
 	var snapshot view.Changes
+	var continuation []entry.Chunk
 	c.accessSnapshot(func() {
 		snapshot = srv.store.TakeChanges(c.subscriber, nil)
 		c.state, c.sentVersion, c.inventory = stateStreaming, snapshot.Version, nil
 		begin = &protocol.SnapshotBegin{Cluster: srv.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(srv.getHistoryID(c.switchVersion))}
+		begin.IsContinuation, continuation, c.continuation = c.continuation != nil, c.continuation, nil
 	})
 	if begin == nil {
 		return nil
 	}
 	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, snapshot.Version)
 	snapshot = c.compactChanges(snapshot)
-	srv.traffic.snapshotBytes.Add(uint64(snapshot.Size))
+	srv.traffic.snapshotBytes.Add(uint64(snapshot.Size + entry.GetSize(continuation)))
 	return &transferContent{
-		first: protocol.AppendMessage(nil, begin), chunks: snapshot.Chunks,
+		first: protocol.AppendMessage(nil, begin), chunks: append(continuation, snapshot.Chunks...),
 		last: protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, srv.getHistoryID(snapshot.Version), snapshot.Summary),
 	}
 }
@@ -68,11 +70,16 @@ func (srv *Server) recordSnapshotFallback(c *connection, reason string) {
 
 // releaseSubscriber unsubscribes c in the background. The caller holds Server.mutex.
 func (c *connection) releaseSubscriber() {
-	srv, store, subscriber := c.server, c.server.store, c.subscriber
-	c.subscriber = nil
+	c.server.unsubscribe(c.subscriber)
+	c.subscriber, c.continuation = nil, nil
+}
+
+// unsubscribe removes subscriber, unless it is nil, in the background. The caller holds Server.mutex.
+func (srv *Server) unsubscribe(subscriber *view.Subscriber) {
 	if subscriber == nil {
 		return
 	}
+	store := srv.store
 	go func() {
 		srv.subscriptionMutex.Lock()
 		defer srv.subscriptionMutex.Unlock()

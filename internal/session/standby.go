@@ -36,12 +36,21 @@ func (srv *Server) SetSuspects(suspects []*protocol.Suspect, detectsFailures boo
 	srv.mutex.Unlock()
 	for _, c := range standbys {
 		c.standby.mutex.Lock()
+		// An agent that stays with a failing master also needs the verdict on its backup.
 		// A congested connection's agent reads nothing, and its queue must stay bounded.
-		if master := c.standby.master; current.IsFailing(master) != previous.IsFailing(master) && !c.transport.isCongested() {
-			c.write(srv.encodeStandbyStatus(srv.getStandbyStatus()))
+		master := c.standby.master
+		if (current.IsFailing(master) != previous.IsFailing(master) || current.IsFailing(master) && srv.offersBackup()) && !c.transport.isCongested() {
+			c.write(srv.encodeStandbyStatus(c.getStandbyStatus()))
 		}
 		c.standby.mutex.Unlock()
 	}
+}
+
+// pushStandbyStatus tells the agent of a new binding. It runs on the goroutine that reads c.
+func (c *connection) pushStandbyStatus() {
+	c.standby.mutex.Lock()
+	defer c.standby.mutex.Unlock()
+	c.write(c.server.encodeStandbyStatus(c.getStandbyStatus()))
 }
 
 // answerProbe serves a standby connection.
@@ -49,7 +58,7 @@ func (c *connection) answerProbe(probe *protocol.Probe) error {
 	srv := c.server
 	c.standby.mutex.Lock()
 	c.standby.master = probe.Master
-	status := srv.getStandbyStatus()
+	status := c.getStandbyStatus()
 	status.Nonce = probe.Nonce
 	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(srv.getHistoryID(probe.SwitchVersion))
 	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.IsFull && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(srv.config.Name) &&
@@ -66,8 +75,13 @@ func (srv *Server) encodeStandbyStatus(status *protocol.Status) []byte {
 	return frame
 }
 
-func (srv *Server) getStandbyStatus() *protocol.Status {
+func (c *connection) getStandbyStatus() *protocol.Status {
+	srv := c.server
 	status := srv.getStatus()
+	status.OffersBackup = srv.offersBackup()
+	if b := c.binding.Load(); b != nil && b.isVerified.Load() && b.master.IsReporting(time.Now()) {
+		status.BackupEpoch = b.epoch
+	}
 	status.Leaving, status.IsFull, status.IsOverloaded = srv.isLeaving(), srv.isFull.Load(), srv.isOverloaded.Load()
 	if srv.hasState.Load() {
 		status.ClusterHash = protocol.HashClusterID(srv.config.GetClusterID())

@@ -16,13 +16,14 @@ const (
 	causeHeartbeat
 	causeControl
 	causeStandby
+	causeBackupDelta
 )
 
 var causeNames = [...]string{
 	datagram.CauseHeader: "datagram_header", datagram.CauseRedundancy: "redundancy", datagram.CauseTailLossProbe: "follow_up",
 	datagram.CauseRetransmission: "retransmission", datagram.CausePathProbe: "path_probe",
 	causeDelta: "delta", causeLargeDelta: "large_delta", causeSnapshot: "snapshot",
-	causeHeartbeat: "heartbeat", causeControl: "control", causeStandby: "standby",
+	causeHeartbeat: "heartbeat", causeControl: "control", causeStandby: "standby", causeBackupDelta: "backup_delta",
 }
 
 // trafficCounters count what is sent to agents, without the headers of TLS, TCP, UDP and IP.

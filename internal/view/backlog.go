@@ -102,6 +102,10 @@ func (b *backlog) resizeDeferred(deferred *backlogPartition, size int) {
 	b.deferredSize, deferred.size = b.deferredSize+size-deferred.size, size
 }
 
+// maxTransientDropCount bounds the partitions that a delta drops although they entered the view within it.
+// An agent may have such a partition from its backup. Beyond the bound it rejects the delta, and reconnects.
+const maxTransientDropCount = 256
+
 // deferCrossing defers p, which enters or leaves the view.
 func (u *Subscriber) deferCrossing(p *partition, isEntering bool) {
 	deferred := u.deferPartition(p, isEntering)
@@ -110,7 +114,7 @@ func (u *Subscriber) deferCrossing(p *partition, isEntering bool) {
 	}
 	u.backlog.resizeDeferred(deferred, 0)
 	deferred.digest = 0
-	if deferred.isAbsent {
+	if deferred.isAbsent && u.backlog.partitions.Len() > maxTransientDropCount {
 		u.backlog.partitions.Delete([1]uint64{uint64(p.getID())})
 	}
 }

@@ -126,6 +126,10 @@ type controller struct {
 	isKilled                  bool
 	// isDegraded is a fault that only the failure detector notices.
 	isDegraded bool
+	// blocksReports is a firewall that admits no UDP from the other controllers.
+	blocksReports bool
+	// These plant defects: the session server learns of no epoch, and states the history IDs of the world's log.
+	ignoresAcquisitions, hidesFork bool
 	// distortVerdicts, unless nil, replaces the verdicts that this controller publishes.
 	distortVerdicts func([]*protocol.Suspect) []*protocol.Suspect
 }
@@ -145,13 +149,17 @@ func (c *controller) getSessionServer() (sessionServer *session.Server) {
 func (c *controller) start(log *replicatedLog) {
 	ctx, stop := context.WithCancel(c.world.ctx)
 	listener := newListener()
+	backupConfig, backupPolicy := c.newBackupConfig(log)
 	sessionServer := session.NewServer(session.Config{
-		DatagramSocket: listener.port,
-		Name:           c.name, Credentials: c.credentials, Logger: c.world.logger.With("controller", c.name),
-		GetClusterID: func() string { return log.clusterID }, GetHistory: log.getHistory, GetReplicaLag: c.getReplicaLag,
+		DatagramSocket: listener.port, Backup: backupConfig,
+		Name: c.name, Credentials: c.credentials, Logger: c.world.logger.With("controller", c.name),
+		GetClusterID: func() string { return log.clusterID }, GetHistory: c.getHistory, GetReplicaLag: c.getReplicaLag,
 		ProposeAcquire: func(ctx context.Context, requests []session.Acquire) error { return c.propose(ctx, log, requests) },
-		Tuning:         session.Tuning{HoldDown: holdDown},
+		Tuning:         session.Tuning{HoldDown: holdDown, BackupPolicy: backupPolicy},
 	})
+	if c.world.hasBackups {
+		sessionServer.SetFeatureVersion(intent.SupportedFeatureVersion)
+	}
 	var placement []protocol.Controller
 	for _, member := range c.world.controllers {
 		placement = append(placement, protocol.Controller{Name: member.name, Address: member.name, Weight: 1})
@@ -171,6 +179,21 @@ func (c *controller) start(log *replicatedLog) {
 	})
 }
 
+func (c *controller) getHistory() *loghistory.Table {
+	var log *replicatedLog
+	c.configure(func(c *controller) {
+		if log = c.log; c.hidesFork {
+			log = c.world.log
+		}
+	})
+	return log.getHistory()
+}
+
+// switchLog makes a running controller follow forked from the next entry on, as a non-voter can under another majority.
+func (c *controller) switchLog(forked *replicatedLog, hidesFork bool) {
+	c.configure(func(c *controller) { c.log, c.hidesFork = forked, hidesFork })
+}
+
 func (c *controller) kill() {
 	c.configure(func(c *controller) { c.stop(); c.isKilled = true })
 }
@@ -183,7 +206,13 @@ func (c *controller) applyLog(ctx context.Context, log *replicatedLog, sessionSe
 			return
 		}
 		var lag time.Duration
-		c.configure(func(c *controller) { lag = c.lag })
+		var ignoresAcquisitions bool
+		previousLog := log
+		c.configure(func(c *controller) { lag, ignoresAcquisitions, log = c.lag, c.ignoresAcquisitions, c.log })
+		if log != previousLog {
+			index--
+			continue
+		}
 		time.Sleep(time.Until(committed.time.Add(lag + time.Millisecond)))
 		if !waitForGates(ctx.Done(), &c.running, &c.peers) {
 			return
@@ -197,6 +226,9 @@ func (c *controller) applyLog(ctx context.Context, log *replicatedLog, sessionSe
 		var acquisitions []session.Acquisition
 		for _, acquisition := range outcome.Acquisitions {
 			acquisitions = append(acquisitions, session.Acquisition(acquisition))
+		}
+		if ignoresAcquisitions {
+			acquisitions = nil
 		}
 		sessionServer.Publish(session.Publication{Version: index, Update: &update, Acquisitions: acquisitions})
 	}

@@ -36,7 +36,7 @@ func (w *world) startDetector() {
 					lastFailing[c] = time.Now()
 				}
 				if time.Since(lastFailing[c]) < holdDown {
-					suspects = append(suspects, &protocol.Suspect{Name: c.name, IsRecovering: !isFailing})
+					suspects = append(suspects, &protocol.Suspect{Name: c.name, IsRecovering: !isFailing, IsStalled: c.running.isClosed()})
 				}
 			}
 			if len(suspects) > len(w.controllers)/2 {

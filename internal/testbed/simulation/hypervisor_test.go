@@ -33,10 +33,12 @@ type hypervisor struct {
 	// lastFence survives a restart of the switch.
 	lastFence vswitch.Fence
 	failure   error
+	// reportViolation fails the test, unless that expects one.
+	reportViolation func(format string, arguments ...any)
 }
 
 func (w *world) addHypervisor(name string) *hypervisor {
-	h := &hypervisor{world: w, name: name, routes: map[string]*route{}, table: memory.New(), invalidated: make(chan struct{}, 1)}
+	h := &hypervisor{world: w, name: name, routes: map[string]*route{}, table: memory.New(), invalidated: make(chan struct{}, 1), reportViolation: w.t.Errorf}
 	h.config = agent.Config{
 		Hypervisor: name, Credentials: w.issue(pki.RoleAgent, name), Switch: h, Dial: h.dial, DialDatagram: h.dialDatagram, Logger: w.logger,
 		Tuning: agent.Tuning{SnapshotEncoding: agent.SnapshotPatch},
@@ -147,23 +149,23 @@ func (h *hypervisor) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode 
 // reinstalls input that the agent accepted earlier, whatever the epoch is now.
 func (h *hypervisor) checkWrite(err error, mayBeRepair bool) {
 	digest, state := h.table.GetDigest()
-	fence, log, t := state.Fence, h.world.logs[state.Fence.Cluster], h.world.t
+	fence, log := state.Fence, h.world.logs[state.Fence.Cluster]
 	switch {
 	case err != nil:
-		t.Errorf("%s: the agent sent a batch that the switch rejected: %v", h.name, err)
+		h.reportViolation("%s: the agent sent a batch that the switch rejected: %v", h.name, err)
 	case h.lastFence.Admit(fence) != nil:
-		t.Errorf("%s: the fence went from %+v to %+v", h.name, h.lastFence, fence)
+		h.reportViolation("%s: the fence went from %+v to %+v", h.name, h.lastFence, fence)
 	case fence.Version < fence.Epoch:
-		t.Errorf("%s: the fence %+v has a version before its epoch", h.name, fence)
+		h.reportViolation("%s: the fence %+v has a version before its epoch", h.name, fence)
 	case log.getSnapshot(fence.Version).GetMastership(fence.Hypervisor).Epoch != fence.Epoch:
-		t.Errorf("%s: the fence %+v has a version of a later epoch", h.name, fence)
+		h.reportViolation("%s: the fence %+v has a version of a later epoch", h.name, fence)
 	case !mayBeRepair && !h.world.hasDuplicateAgents && log.getEpoch(fence.Hypervisor) != fence.Epoch:
-		t.Errorf("%s: applied %+v after epoch %d was granted", h.name, fence, log.getEpoch(fence.Hypervisor))
+		h.reportViolation("%s: applied %+v after epoch %d was granted", h.name, fence, log.getEpoch(fence.Hypervisor))
 	case state.IdenticalWrites > 0:
-		t.Errorf("%s: %d identical writes at %+v", h.name, state.IdenticalWrites, fence)
+		h.reportViolation("%s: %d identical writes at %+v", h.name, state.IdenticalWrites, fence)
 	case fence != h.lastFence || mayBeRepair:
 		if expected := pipeline.New().Compile(slices.Values(view.Compute(log.getSnapshot(fence.Version), fence.Hypervisor))); digest != flow.ComputeDigest(expected) {
-			t.Errorf("%s: the table of %d flows at %+v is not the expected one of %d flows", h.name, state.FlowCount, fence, len(expected))
+			h.reportViolation("%s: the table of %d flows at %+v is not the expected one of %d flows", h.name, state.FlowCount, fence, len(expected))
 		}
 	}
 	h.lastFence = fence

@@ -49,6 +49,7 @@ func runSchedule(w *world, drawFault func(*world, *rand.Rand) (name string, begi
 		h.startAgent()
 		time.Sleep(317 * time.Microsecond)
 	}
+	time.Sleep(w.warmUpDuration)
 	var faults sync.WaitGroup
 	var active sync.Map
 	for range 60 {

@@ -43,10 +43,19 @@ type world struct {
 	hasDuplicateAgents bool
 	// anomalyProbability is that of each of the loss, the duplication and the long delay of a datagram.
 	anomalyProbability float64
+	// hasBackups makes the controllers exchange their progress.
+	hasBackups bool
+	// warmUpDuration precedes the first fault of a random schedule.
+	warmUpDuration time.Duration
 }
 
 // simulate runs test in a world with running controllers and no agents.
 func simulate(t *testing.T, seed uint64, controllerCount int, test func(*world)) {
+	t.Helper()
+	simulateWorld(t, seed, controllerCount, false, test)
+}
+
+func simulateWorld(t *testing.T, seed uint64, controllerCount int, hasBackups bool, test func(*world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		authority, err := pki.NewAuthority()
@@ -55,7 +64,7 @@ func simulate(t *testing.T, seed uint64, controllerCount int, test func(*world))
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		w := &world{
-			t: t, seed: seed, ctx: ctx, authority: authority, logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			t: t, seed: seed, hasBackups: hasBackups, ctx: ctx, authority: authority, logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 			logs: map[string]*replicatedLog{"first": newReplicatedLog("first"), "second": newReplicatedLog("second")},
 		}
 		defer w.group.Wait()

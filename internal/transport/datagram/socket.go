@@ -35,6 +35,14 @@ type Route struct {
 	control []byte
 }
 
+// NewPeerRoute returns the route to remote from the source address that the kernel chooses.
+func NewPeerRoute(remote netip.AddrPort) *Route {
+	if remote.Addr().Unmap().Is4() {
+		return newRoute(netip.IPv4Unspecified(), remote)
+	}
+	return newRoute(netip.IPv6Unspecified(), remote)
+}
+
 func newRoute(local netip.Addr, remote netip.AddrPort) *Route {
 	route, address := &Route{Remote: remote}, remote.Addr().Unmap()
 	// These calls fail only for a type without a fixed size.

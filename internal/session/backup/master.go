@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// MaxReportInterval is the period of an idle master's reports.
+	MaxReportInterval = 250 * time.Millisecond
+	// A master that has not reported for reportTimeout has no backup: UDP may be blocked, and every delta would be sent twice.
+	reportTimeout = 2 * time.Second
+
+	// MinThreshold and MaxThreshold bound the lag at which a master is late.
+	MinThreshold = 5 * time.Millisecond
+	MaxThreshold = 50 * time.Millisecond
+	// A master's usual lag is the lagQuantile of its lags before each report. A sample changes it by at most lagStep.
+	lagQuantile, lagStep = 0.98, 0.05
+)
+
+// Master is what a backup knows about another controller.
+type Master struct {
+	// mutex guards report and reportedAt, which arrive on another goroutine.
+	mutex      sync.Mutex
+	report     uint64
+	reportedAt time.Time
+
+	// SentVersion is that of the last report before the last Update.
+	SentVersion   uint64
+	lag, usualLag time.Duration
+	// IsLate is set by Update.
+	IsLate bool
+}
+
+// RecordReport may be called from any goroutine. It ignores a report that a later one has overtaken.
+func (m *Master) RecordReport(sentVersion uint64, now time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if sentVersion >= m.report {
+		m.report, m.reportedAt = sentVersion, now
+	}
+}
+
+// IsReporting may be called from any goroutine.
+func (m *Master) IsReporting(now time.Time) bool {
+	_, isReporting := m.getReport(now)
+	return isReporting
+}
+
+func (m *Master) getReport(now time.Time) (sentVersion uint64, isReporting bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.report, now.Sub(m.reportedAt) < reportTimeout
+}
+
+// Update compares the last report with timeline. It returns whether m may become late without a further version.
+func (m *Master) Update(timeline *Timeline, threshold time.Duration, now time.Time) (isPending bool) {
+	sentVersion, isReporting := m.getReport(now)
+	if sentVersion != m.SentVersion { // A stall is one sample, however long it is.
+		factor := 1 - lagStep*(1-lagQuantile)
+		if m.lag > m.usualLag {
+			factor = 1 + lagStep*lagQuantile
+		}
+		m.usualLag = min(max(time.Duration(float64(m.usualLag)*factor), MinThreshold), MaxThreshold)
+	}
+	m.SentVersion, m.lag = sentVersion, timeline.GetLag(sentVersion, now)
+	m.IsLate = isReporting && m.lag > threshold
+	return isReporting && m.lag > 0
+}
+
+// ComputeThreshold returns the lower median of the usual lags, so that a minority of slow masters cannot raise it.
+func ComputeThreshold(masters []*Master, now time.Time) time.Duration {
+	lags := make([]time.Duration, 0, 64)
+	for _, m := range masters {
+		if m.IsReporting(now) {
+			lags = append(lags, m.usualLag)
+		}
+	}
+	if len(lags) == 0 {
+		return MinThreshold
+	}
+	slices.Sort(lags)
+	return max(lags[(len(lags)-1)/2], MinThreshold)
+}

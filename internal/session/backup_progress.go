@@ -1,0 +1,192 @@
+package session
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/session/backup"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+// This file exchanges the controllers' progress, and finds the masters that are late. See journal/two-sources.md.
+
+const (
+	// progressInterval is the period of the checks while versions are published, and the least between two reports.
+	progressInterval = 2 * time.Millisecond
+	// reportIntervalPerController limits a controller to 5,000 reports a second, in and out.
+	reportIntervalPerController = 200 * time.Microsecond
+	// backupRetention is how long a backup keeps a change that its master has reported as sent. It covers a heavy tenant's interval and a repair.
+	backupRetention = 60 * time.Millisecond
+	// largeBackupRate bounds the bytes per second of the large changes that the backups keep.
+	largeBackupRate, largeBackupBurst = 16 << 20, 4 << 20
+	// backupFeatureVersion is active only once every controller reports its progress.
+	backupFeatureVersion = 5
+)
+
+// BackupPolicy says when a backup sends. journal/two-sources.md compares them.
+type BackupPolicy string
+
+// The policies. With any other, the controller is no backup and reports no progress.
+const (
+	// BackupAdaptive sends once the master lags by more than masters usually do.
+	BackupAdaptive BackupPolicy = "adaptive"
+	// BackupFixed sends once the master lags by backup.MinThreshold.
+	BackupFixed BackupPolicy = "fixed"
+)
+
+// BackupConfig connects a server to the other controllers.
+type BackupConfig struct {
+	// GetEpoch returns the epoch of hypervisor at the last published version, or at a later one. It may block.
+	GetEpoch func(hypervisor string) uint64
+	// SendReport passes packet to ReceiveReport of each other controller that has a weight, or loses it. It must not block.
+	// If it is nil, the controller is no backup and has none.
+	SendReport func(packet []byte)
+}
+
+// backedUpMaster is another controller. Server.mutex guards all but the methods of Master that say otherwise.
+type backedUpMaster struct {
+	*backup.Master
+	bindings map[*binding]struct{}
+	// isReplaced means that the bindings send.
+	isReplaced bool
+	// The bindings need no change up to trimmedVersion.
+	trimmedVersion uint64
+}
+
+// backupState is the server's part of all bindings.
+type backupState struct {
+	// masters has a *backedUpMaster for each name that has sent a valid report.
+	masters   sync.Map
+	isOffered atomic.Bool
+	signal    chan struct{}
+
+	// Server.mutex guards the following fields.
+	byHypervisor map[string][]*binding
+	// uncollected has the bindings whose subscriber may have changes.
+	uncollected     []*binding
+	chunks          []entry.Chunk
+	largeBudget     *rate.Limiter
+	timeline        backup.Timeline
+	threshold       time.Duration
+	reportedVersion uint64
+	reportedAt      time.Time
+}
+
+func (s *backupState) initialize() {
+	s.signal, s.byHypervisor, s.largeBudget = make(chan struct{}, 1), map[string][]*binding{}, rate.NewLimiter(largeBackupRate, largeBackupBurst)
+}
+
+// findMaster returns nil for a controller that has never reported.
+func (s *backupState) findMaster(name string) *backedUpMaster {
+	master, _ := s.masters.Load(name)
+	found, _ := master.(*backedUpMaster)
+	return found
+}
+
+// recordVersion follows each publication. The caller holds Server.mutex.
+func (s *backupState) recordVersion(version uint64, now time.Time) {
+	if s.isOffered.Load() {
+		s.timeline.RecordVersion(version, now)
+		wait.Signal(s.signal)
+	}
+}
+
+func (srv *Server) offersBackup() bool { return srv.backups.isOffered.Load() && !srv.isLeaving() }
+
+// ReceiveReport takes another controller's progress, and ignores any other packet. It does not wait for Server.mutex.
+func (srv *Server) ReceiveReport(packet []byte) {
+	if !srv.backups.isOffered.Load() {
+		return
+	}
+	report, isValid := backup.DecodeReport(packet, srv.config.GetHistory(), srv.config.GetClusterID())
+	if !isValid || report.Master == srv.config.Name {
+		return
+	}
+	if srv.backups.findMaster(report.Master) == nil {
+		srv.backups.masters.LoadOrStore(report.Master, &backedUpMaster{Master: &backup.Master{}, bindings: map[*binding]struct{}{}})
+	}
+	srv.backups.findMaster(report.Master).RecordReport(report.SentVersion, time.Now())
+}
+
+// exchangeProgress runs until ctx ends. An idle server wakes once per backup.MaxReportInterval.
+func (srv *Server) exchangeProgress(ctx context.Context) {
+	if policy := srv.config.Tuning.BackupPolicy; srv.config.Backup.SendReport == nil || policy != BackupAdaptive && policy != BackupFixed {
+		return
+	}
+	for wait.Sleep(ctx, progressInterval) == nil {
+		srv.mutex.LockWithPriority()
+		now, isPending := time.Now(), false
+		var report backup.Report
+		srv.backups.isOffered.Store(srv.store != nil && srv.featureVersion >= backupFeatureVersion)
+		if srv.backups.isOffered.Load() {
+			report, isPending = srv.takeReport(now)
+			isPending = srv.updateMasters(now) || isPending
+		}
+		srv.mutex.Unlock()
+		if report.Master != "" {
+			if packet := report.Encode(srv.config.GetHistory(), srv.config.GetClusterID()); packet != nil {
+				srv.config.Backup.SendReport(packet)
+			}
+		}
+		if !isPending {
+			wait.SleepUntilSignal(ctx, backup.MaxReportInterval, srv.backups.signal)
+		}
+	}
+}
+
+// takeReport returns the report that is due, or the zero value, and whether another will be due without a further version.
+func (srv *Server) takeReport(now time.Time) (report backup.Report, isPending bool) {
+	s, sentVersion := &srv.backups, srv.store.GetVersion()
+	if len(srv.sessions) == 0 {
+		return report, false
+	}
+	if delay := srv.sender.changes.getDelay(now); delay > 0 {
+		sentVersion = max(s.reportedVersion, s.timeline.GetVersionBefore(now.Add(-delay)))
+	}
+	age := now.Sub(s.reportedAt)
+	if age >= backup.MaxReportInterval || sentVersion != s.reportedVersion && age >= time.Duration(len(srv.placement))*reportIntervalPerController {
+		report, s.reportedVersion, s.reportedAt = backup.Report{Master: srv.config.Name, SentVersion: sentVersion}, sentVersion, now
+	}
+	return report, s.reportedVersion != srv.store.GetVersion()
+}
+
+// updateMasters starts the bindings of the masters that have become late. It reports whether any master lags.
+func (srv *Server) updateMasters(now time.Time) (isPending bool) {
+	s := &srv.backups
+	// A controller that cannot keep up with its own agents takes on no others.
+	hasCapacity := !srv.packetLimiter.IsOverloaded() && srv.GetSendDelay() < backup.MaxThreshold
+	retainedVersion, masters := s.timeline.GetVersionBefore(now.Add(-backupRetention)), make([]*backup.Master, 0, 64)
+	for _, value := range s.masters.Range {
+		m := value.(*backedUpMaster)
+		masters = append(masters, m.Master)
+		isPending = m.Update(&s.timeline, max(s.threshold, backup.MinThreshold), now) && len(m.bindings) > 0 || isPending
+		if m.trimmedVersion = retainedVersion; m.IsReporting(now) {
+			m.trimmedVersion = min(retainedVersion, m.SentVersion)
+		}
+		wasReplaced := m.isReplaced
+		if m.isReplaced = m.IsLate && hasCapacity; !m.isReplaced || wasReplaced {
+			continue
+		}
+		for b := range m.bindings {
+			if b.isDue() {
+				b.connection.schedule()
+			}
+		}
+	}
+	if srv.config.Tuning.BackupPolicy == BackupAdaptive {
+		s.threshold = backup.ComputeThreshold(masters, now)
+	}
+	for _, b := range s.uncollected {
+		if b.isUncollected = false; b.subscriber != nil {
+			b.collectChanges(now)
+		}
+	}
+	clear(s.uncollected)
+	s.uncollected = s.uncollected[:0]
+	return isPending
+}
