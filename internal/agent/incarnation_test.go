@@ -69,11 +69,13 @@ func TestAgentWhoseIncarnationIsGoneTakesAnother(t *testing.T) {
 func TestIncarnationOfAControllerIsForgottenWithItsConnection(t *testing.T) {
 	m := newSteadyModel(t, 1, 3)
 	first := m.selector.candidates[0]
-	m.deliverEvent(func(s *selector) { s.recordSnapshotBegin(&protocol.SnapshotBegin{Cluster: "before the restore"}, false) })
+	m.deliverEvent(func(s *selector) {
+		s.recordSnapshotBegin(&protocol.SnapshotBegin{Cluster: "before the restore"}, false)
+	})
 	m.setBehavior(0, 1, behaviorStopped)
 	m.waitUntil(5*time.Second, func() bool { return m.isServed() && m.selector.master.candidate != first })
 	m.deliverEvent(func(s *selector) {
-		s.recordSnapshotBegin("after the restore", false)
+		s.recordSnapshotBegin(&protocol.SnapshotBegin{Cluster: "after the restore"}, false)
 		s.pinnedClusterHash = s.master.clusterHash
 	})
 	m.completeStatus = func(c *modelConnection) { c.status.AcceptsReturn = c.candidate == first && !c.hasHello }

@@ -24,7 +24,7 @@ var (
 	aboveBothSides = []string{"cmd", "internal/cli", "internal/bench", "internal/testbed"}
 	withoutIO      = []string{
 		"internal/consensus/replica", "internal/consensus/cascade", "internal/consensus/recovery",
-		"internal/consensus/health", "internal/intent", "internal/view", "internal/entry", "internal/sketch", "internal/hashtable", "internal/platform/prefetch",
+		"internal/consensus/health", "internal/session/backup", "internal/intent", "internal/view", "internal/entry", "internal/sketch", "internal/hashtable", "internal/platform/prefetch",
 		"internal/reconcile", "internal/pipeline", "internal/flow", "internal/trace",
 	}
 )

@@ -77,3 +77,42 @@ func (s *unfencedSwitch) Apply(batch *vswitch.Batch) error {
 	_, err := s.Synchronize(delayed.Fence, baseline.ApplyBatch(table, &delayed), vswitch.Adopt)
 	return err
 }
+
+// supersededBackupSwitch takes the changes of each new master's snapshot from a backup that has not noticed the new epoch.
+type supersededBackupSwitch struct{ *history.Recorder }
+
+func (s *supersededBackupSwitch) Apply(batch *vswitch.Batch) error {
+	current := s.GetState().Fence
+	if !baseline.IsHandover(current, batch.Fence) {
+		return s.Recorder.Apply(batch)
+	}
+	current.Version = batch.Fence.Version
+	if err := s.Recorder.Apply(&vswitch.Batch{Fence: current, Puts: batch.Puts, Deletes: batch.Deletes}); err != nil {
+		return err
+	}
+	return s.Recorder.Apply(&vswitch.Batch{Fence: batch.Fence})
+}
+
+// forkedBackupSwitch applies, before each new master's snapshot, the next version of a log in which
+// the last change was undone. Its epoch is current, and its version moves forward.
+type forkedBackupSwitch struct {
+	*history.Recorder
+	beforeLastChange []flow.Flow
+}
+
+func (s *forkedBackupSwitch) Apply(batch *vswitch.Batch) error {
+	table, state := s.CopyFlows()
+	forked := state.Fence
+	forked.Version++
+	if !baseline.IsHandover(state.Fence, batch.Fence) || s.beforeLastChange == nil || forked.Version >= batch.Fence.Epoch {
+		if len(batch.Puts)+len(batch.Deletes) > 0 {
+			s.beforeLastChange = table
+		}
+		return s.Recorder.Apply(batch)
+	}
+	if _, err := s.Synchronize(forked, s.beforeLastChange, vswitch.Fenced); err != nil {
+		return err
+	}
+	_, err := s.Synchronize(batch.Fence, baseline.ApplyBatch(table, batch), vswitch.Fenced)
+	return err
+}

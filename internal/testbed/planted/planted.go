@@ -31,6 +31,10 @@ const (
 	LaggingReplica Defect = "lagging-replica"
 	// NoFencing applies the old master's last delta again after the new master's snapshot.
 	NoFencing Defect = "no-fencing"
+	// SupersededBackup applies a backup's delta with a version of the next epoch.
+	SupersededBackup Defect = "superseded-backup"
+	// ForkedBackup applies a backup's delta from another history.
+	ForkedBackup Defect = "forked-backup"
 	// AcknowledgeBeforeCommit acknowledges a write that the cluster has not committed. See startAPIProxy.
 	AcknowledgeBeforeCommit Defect = "acknowledge-before-commit"
 )
@@ -48,6 +52,12 @@ func RegisterAgentDefects() {
 	})
 	baseline.Register(string(NoFencing), func(config *agent.Config, recorder *history.Recorder) {
 		config.Switch = &unfencedSwitch{Recorder: recorder}
+	})
+	baseline.Register(string(SupersededBackup), func(config *agent.Config, recorder *history.Recorder) {
+		config.Switch = &supersededBackupSwitch{recorder}
+	})
+	baseline.Register(string(ForkedBackup), func(config *agent.Config, recorder *history.Recorder) {
+		config.Switch = &forkedBackupSwitch{Recorder: recorder}
 	})
 }
 

@@ -59,6 +59,8 @@ func TestEachDefectIsCaught(t *testing.T) {
 		planted.ApplyBeforeEnd:          {checker.KindWrongTable},
 		planted.LaggingReplica:          {checker.KindStaleSnapshot, checker.KindFenceRegression},
 		planted.NoFencing:               {checker.KindSupersededEpoch, checker.KindFenceRegression},
+		planted.SupersededBackup:        {checker.KindSupersededEpoch},
+		planted.ForkedBackup:            {checker.KindWrongTable},
 		planted.PrematureWait:           {checker.KindPrematureWait},
 		planted.AcknowledgeBeforeCommit: {checker.KindNoMajority, checker.KindLostChange},
 	} {
