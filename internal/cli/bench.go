@@ -82,7 +82,7 @@ Scenarios:` + scenarioHelp.String(),
 		}
 		return writeBenchReport(result, format.value, values.plotFile, command.OutOrStdout())
 	}
-	command.AddCommand(newBenchPrepareCommand(), newBenchControllerCommand(), newBenchFleetCommand())
+	command.AddCommand(newBenchPrepareCommand(), newBenchControllerCommand(), newBenchFleetCommand(), newBenchFloorCommand())
 	return command
 }
 
@@ -132,8 +132,9 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	addAgentTuningFlags(flags, &f.AgentTuning)
 	flags.BoolVar(&f.DisableHedging, "disable-hedging", false, "send each change to one controller at a time")
 	flags.BoolVar(&f.DisablePhases, "disable-phases", false, "record no phases, which saves up to 128 MiB of /dev/shm per process")
+	flags.BoolVar(&f.DisableFloor, "disable-floor", false, "send no bare probes beside the load")
 	flags.StringVar(&f.topologyDirectory, "topology", "", "use the running controllers and fleets of the `directory` that bench prepare wrote")
-	flags.StringVar(&f.faultLogFile, "fault-log", "", "with --topology: `file` to which you append each degradation that you inject")
+	flags.StringVar(&f.faultLogFile, "fault-log", "", "with --topology: `file` to which you append each fault that you inject and that no poll can date")
 
 	flags.StringVar(&f.plotFile, "plot", "", "write latency over time to an SVG `file`")
 	flags.StringVar(&f.Local.Directory, "keep-directory", "", "run in `directory` and keep its logs and data")

@@ -72,6 +72,9 @@ func newBenchFleetCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	addBenchRoleFlags(command, func(cluster *topology.Topology, index int, _ []string) error {
+		if err := startFloorRole(cluster, index); err != nil {
+			return err
+		}
 		return benchfleet.Serve(command.Context(), cluster, index)
 	})
 	return command
@@ -86,7 +89,7 @@ func newBenchControllerCommand() *cobra.Command {
 	dataDirectory := flags.String("data-directory", "", "`directory` for the log and the checkpoints")
 	runtimeDirectory := flags.String("runtime-directory", "", "`directory` that a reboot empties (default /dev/shm/holdfast-CLUSTER_ID-NAME)")
 	create := flags.Bool("create", false, "create the data directory first; give it on the first start only")
-	disablePhases := flags.Bool("disable-phases", false, "record no phases, which saves 128 MiB in the runtime directory")
+	traceMebibytes := flags.Uint16("trace-size", phasetrace.MaxFileSize>>20, "`MiB` of the runtime directory for the phase trace; 0 records no phases")
 	requireFlags(command, "data-directory")
 	addBenchRoleFlags(command, func(cluster *topology.Topology, index int, controllerFlags []string) error {
 		if index < 0 || index >= len(cluster.Controllers) {
@@ -105,12 +108,18 @@ func newBenchControllerCommand() *cobra.Command {
 			}
 		}
 		environment := os.Environ()
-		if !*disablePhases {
-			variable, err := prepareTrace(*runtimeDirectory, *create)
+		if *traceMebibytes > 0 {
+			variable, err := prepareTrace(*runtimeDirectory, int(*traceMebibytes)<<20, *create)
 			if err != nil {
 				return err
 			}
 			environment = append(environment, variable)
+		}
+		// The voters come first in a topology.
+		if cluster.Controllers[index].Voter {
+			if err := startFloorRole(cluster, index, "--sync-directory", filepath.Dir(filepath.Clean(*dataDirectory))); err != nil {
+				return err
+			}
 		}
 		// The process becomes the plain controller, so that signals reach it directly.
 		arguments := cluster.BuildControllerArguments(index, *dataDirectory, *runtimeDirectory)
@@ -121,11 +130,11 @@ func newBenchControllerCommand() *cobra.Command {
 
 // prepareTrace returns the environment variable that makes a controller record its phases, after those
 // of its earlier starts unless isFirstStart. The file is in the runtime directory, so a reboot loses it.
-func prepareTrace(runtimeDirectory string, isFirstStart bool) (variable string, err error) {
+func prepareTrace(runtimeDirectory string, size int, isFirstStart bool) (variable string, err error) {
 	path := filepath.Join(runtimeDirectory, "phases")
 	if _, err := os.Stat(path); err != nil || isFirstStart {
-		if err := errors.Join(os.MkdirAll(runtimeDirectory, 0o700), phasetrace.CreateFile(path, phasetrace.MaxFileSize)); err != nil {
-			return "", fmt.Errorf("create the phase trace, which --disable-phases leaves out: %w", err)
+		if err := errors.Join(os.MkdirAll(runtimeDirectory, 0o700), phasetrace.CreateFile(path, size)); err != nil {
+			return "", fmt.Errorf("create the phase trace, which --trace-size 0 leaves out: %w", err)
 		}
 	}
 	return phasetrace.FileVariable + "=" + path, nil

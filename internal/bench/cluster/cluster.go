@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,8 @@ type Options struct {
 	ControllerArguments []string
 	// ProxyPeers routes peer connections through proxies in this process, for network faults.
 	ProxyPeers bool
+	// ProxySleep is the proxies' link.Path.Sleep.
+	ProxySleep func(time.Duration)
 	// Underlay, if set, holds a host for each controller of a new cluster.
 	Underlay []*underlay.Host
 	// InterceptSyncs enables Controller.DelaySyncs, and makes each sync a little slower.
@@ -84,7 +87,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{Launcher: cmp.Or(options.Launcher, process.System), stopProxies: stopProxies}
 	err := c.prepareControllers(ctx, options)
 	if err == nil && options.ProxyPeers {
-		err = c.startProxies(proxyContext)
+		err = c.startProxies(proxyContext, options.ProxySleep)
 	}
 	for _, controller := range c.Controllers {
 		if err == nil {

@@ -14,7 +14,7 @@ import (
 const peerQueueLength = 16384
 
 // startProxies routes every controller's connections to each peer through a proxy.
-func (c *Cluster) startProxies(ctx context.Context) error {
+func (c *Cluster) startProxies(ctx context.Context, sleep func(time.Duration)) error {
 	c.links = make([][]link.Link, len(c.Controllers))
 	for index := range c.links {
 		c.links[index] = make([]link.Link, len(c.Controllers))
@@ -35,7 +35,7 @@ func (c *Cluster) startProxies(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			path := link.Path{Forward: c.GetLink(source, destination), Backward: c.GetLink(destination, source), QueueLength: peerQueueLength}
+			path := link.Path{Forward: c.GetLink(source, destination), Backward: c.GetLink(destination, source), QueueLength: peerQueueLength, Sleep: sleep}
 			c.proxies.Go(func() { path.Serve(ctx, listener, destination.PeerAddress) })
 			source.Command = append(source.Command, "--peer-route", destination.Name+"="+address)
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/bench/monitor"
+	"github.com/nalora-cloud/holdfast/internal/bench/topology"
 	"github.com/nalora-cloud/holdfast/internal/bench/underlay"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -50,18 +51,19 @@ type Injector struct {
 	agents  Agents
 	logger  *slog.Logger
 
-	mutex   sync.Mutex
-	random  *rand.Rand
-	claimed map[*cluster.Controller]bool
+	mutex  sync.Mutex
+	random *rand.Rand
+	// claimed has the indexes of controllers.
+	claimed map[int]bool
 	events  []Event
 }
 
 // NewInjector returns an injector whose random choices follow seed. local may
-// be nil if only agents get faults.
+// be nil if the faults of controllers are only announced.
 func NewInjector(local *cluster.Cluster, observer *monitor.Monitor, agents Agents, seed uint64, logger *slog.Logger) *Injector {
 	return &Injector{
 		cluster: local, monitor: observer, agents: agents, logger: logger,
-		random: rand.New(rand.NewPCG(seed, 0)), claimed: make(map[*cluster.Controller]bool),
+		random: rand.New(rand.NewPCG(seed, 0)), claimed: make(map[int]bool),
 	}
 }
 
@@ -80,29 +82,54 @@ func (i *Injector) recordEvent(event Event) {
 
 // ClaimController waits until a controller matches target, and excludes it
 // from other claims until its next fault ends.
-func (i *Injector) ClaimController(ctx context.Context, target Target) (claimed *cluster.Controller, err error) {
+func (i *Injector) ClaimController(ctx context.Context, target Target) (*cluster.Controller, error) {
+	index, err := i.claimIndex(ctx, i.cluster.Topology.Controllers, target)
+	if err != nil {
+		return nil, err
+	}
+	return i.cluster.Controllers[index], nil
+}
+
+// AnnounceFault resolves target among controllers, which run on other machines, and logs that
+// their operator is to apply action now. The controller is excluded from other claims for duration.
+func (i *Injector) AnnounceFault(ctx context.Context, controllers []topology.Controller, action Action, target Target, duration time.Duration) error {
+	index, err := i.claimIndex(ctx, controllers, target)
+	if err != nil {
+		return err
+	}
+	i.logger.Info("fault due", "action", action, "controller", controllers[index].Name, "unix_ms", time.Now().UnixMilli(), "duration_ms", duration.Milliseconds())
+	time.AfterFunc(duration, func() {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		delete(i.claimed, index)
+	})
+	return nil
+}
+
+func (i *Injector) claimIndex(ctx context.Context, controllers []topology.Controller, target Target) (index int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	err = cluster.WaitUntil(ctx, func() error {
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
-		claimed = i.findController(target)
-		if claimed == nil {
+		index = i.findController(controllers, target)
+		if index < 0 {
 			return fmt.Errorf("no controller without a fault matches target %q", target)
 		}
-		i.claimed[claimed] = true
+		i.claimed[index] = true
 		return nil
 	})
-	return claimed, err
+	return index, err
 }
 
-func (i *Injector) findController(target Target) *cluster.Controller {
+// findController returns an index of controllers, or -1.
+func (i *Injector) findController(controllers []topology.Controller, target Target) int {
 	samples := i.monitor.GetSamples()
-	var best *cluster.Controller
+	best := -1
 	var bestScore uint64
-	for index, controller := range i.cluster.Controllers {
+	for index, controller := range controllers {
 		sample := samples[index]
-		if i.claimed[controller] || sample.Status == nil {
+		if i.claimed[index] || sample.Status == nil {
 			continue
 		}
 		var score uint64
@@ -115,7 +142,7 @@ func (i *Injector) findController(target Target) *cluster.Controller {
 			score = 1 + uint64(sample.Status.SessionCount)
 		}
 		if score > bestScore {
-			best, bestScore = controller, score
+			best, bestScore = index, score
 		}
 	}
 	return best
@@ -174,7 +201,7 @@ func (i *Injector) runFault(ctx context.Context, action Action, controller *clus
 	undone := time.Now()
 	i.logger.Info("fault ended", "action", action, "controller", controller.Name)
 	i.mutex.Lock()
-	delete(i.claimed, controller)
+	delete(i.claimed, controller.Index)
 	i.mutex.Unlock()
 
 	event.Available, err = i.waitForSample(ctx, controller, undone, func(sample monitor.Sample) bool { return sample.Condition >= monitor.Stale })

@@ -87,6 +87,17 @@ type Path struct {
 	// QueueLength is the number of reads in flight in each direction before
 	// the sender sees backpressure.
 	QueueLength int
+	// Sleep, if set, waits for a delay of up to maxSleepDelay. The runtime's timers would add up to 1 ms.
+	Sleep func(time.Duration)
+}
+
+// maxSleepDelay bounds the time for which a relay ignores its context and a change of the delay.
+const maxSleepDelay = 50 * time.Millisecond
+
+func (l *Link) getDelay() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.delay
 }
 
 // Relay copies between the two connections until either ends or ctx does, and closes both.
@@ -130,6 +141,9 @@ func (p Path) copyDirection(ctx context.Context, link *Link, destination, source
 	for {
 		select {
 		case next := <-queue:
+			if delay := link.getDelay(); p.Sleep != nil && delay <= maxSleepDelay {
+				p.Sleep(delay - time.Since(next.sentAt))
+			}
 			if link.WaitForDelivery(ctx, next.sentAt) != nil || len(next.data) == 0 {
 				return
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/history"
 	"github.com/nalora-cloud/holdfast/internal/bench/workload"
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
+	"github.com/nalora-cloud/holdfast/internal/platform/precisetimer"
 )
 
 const (
@@ -28,8 +29,6 @@ const (
 	// not become a load of its own.
 	maxRetriesInFlight = 256
 	retryInterval      = 50 * time.Millisecond
-	// maxSleepDuration is above the error of the runtime's timers. Generator.Sleep cannot be interrupted.
-	maxSleepDuration = 2 * time.Millisecond
 )
 
 // Applier is the part of client.Client that the load needs.
@@ -131,7 +130,7 @@ func (g *Generator) Run(ctx context.Context, schedule Schedule, start history.Ti
 
 // waitUntilDue returns false if stop is closed or ctx ends before scheduled.
 func (g *Generator) waitUntilDue(ctx context.Context, scheduled history.Time, stop <-chan struct{}) bool {
-	if delay := scheduled.Sub(history.Now()) - maxSleepDuration; delay > 0 {
+	if delay := scheduled.Sub(history.Now()) - precisetimer.RuntimeTimerError; delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-stop:

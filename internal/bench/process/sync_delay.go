@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nalora-cloud/holdfast/internal/platform/precisetimer"
 )
 
 // notification is the kernel's struct seccomp_notif.
@@ -81,7 +83,7 @@ func (d *SyncDelay) serveListener(listener uintptr) {
 		var call notification
 		if descriptors[0].Revents&unix.POLLIN != 0 && callListener(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) {
 			responses.Go(func() {
-				time.Sleep(time.Duration(d.nanoseconds.Load()))
+				precisetimer.Sleep(time.Duration(d.nanoseconds.Load()))
 				if d.OnSync != nil {
 					d.OnSync(SyncCall{ThreadID: int(call.threadID), Descriptor: int(call.arguments[0])})
 				}

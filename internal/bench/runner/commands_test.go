@@ -11,15 +11,20 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/bench/fault"
 	"github.com/nalora-cloud/holdfast/internal/bench/process"
 	"github.com/nalora-cloud/holdfast/internal/bench/report"
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
+	"github.com/nalora-cloud/holdfast/internal/bench/workload"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 )
 
@@ -49,13 +54,15 @@ func TestFlushBaselineFailsWithAFullReport(t *testing.T) {
 func TestInvalidOptionsAreNamed(t *testing.T) {
 	clustertest.RunInParallel(t)
 	for arguments, expected := range map[string]string{
-		"--scenario crash":                 `unknown scenario "crash"`,
-		"--profile huge":                   `"huge"`,
-		"--baseline sweep":                 `--baseline "sweep"`,
-		"--agent-fraction 2":               "agent fraction",
-		"--rate -1":                        "negative",
-		"--scenario chaos --controllers 3": "at least 5",
-		"--workload-directory missing":     "initial.jsonl",
+		"--scenario crash":                       `unknown scenario "crash"`,
+		"--profile huge":                         `"huge"`,
+		"--baseline sweep":                       `--baseline "sweep"`,
+		"--agent-fraction 2":                     "agent fraction",
+		"--bulk-ports 5":                         "churn or launch",
+		"--bulk-load launch --bulk-ports 250001": "at most 250000",
+		"--rate -1":                              "negative",
+		"--scenario chaos --controllers 3":       "at least 5",
+		"--workload-directory missing":           "initial.jsonl",
 	} {
 		output, err := exec.CommandContext(t.Context(), clustertest.GetBinary(t), strings.Fields("bench "+arguments)...).CombinedOutput()
 		if err == nil || !strings.Contains(string(output), expected) {
@@ -83,9 +90,8 @@ func reserveConsecutivePorts(t *testing.T, portCount int) int {
 	}
 }
 
-// TestSeparateRoles starts each role by its own command, and kills a controller without telling the driver.
-func TestSeparateRoles(t *testing.T) {
-	clustertest.RunInParallel(t)
+// startSeparateRoles starts three voters, a non-voter and two fleets, each by its own command.
+func startSeparateRoles(t *testing.T) (directory string, controllers []*process.Process, restartController func(index int)) {
 	binary, directory := clustertest.GetBinary(t), t.TempDir()
 	t.Cleanup(func() { clustertest.PrintLogsOnFailure(t, directory) })
 	output, err := exec.Command(binary, "bench", "prepare", "--directory", directory, "--first-port", strconv.Itoa(reserveConsecutivePorts(t, 18)),
@@ -97,7 +103,7 @@ func TestSeparateRoles(t *testing.T) {
 		path := filepath.Join(directory, role+"-"+strconv.Itoa(index))
 		command := append([]string{binary, "bench", role, "--directory", directory, "--index", strconv.Itoa(index)}, arguments...)
 		if role == "controller" {
-			command = append(command, "--data-directory", path+".data", "--runtime-directory", path+".runtime")
+			command = append(command, "--data-directory", path+".data", "--runtime-directory", path+".runtime", "--trace-size", "8")
 		}
 		started, err := process.Start(command, path+".log")
 		if err != nil {
@@ -106,27 +112,43 @@ func TestSeparateRoles(t *testing.T) {
 		t.Cleanup(started.Kill)
 		return started
 	}
-	var controllers []*process.Process
 	for index := range 4 {
 		controllers = append(controllers, startRole("controller", index, "--create"))
 	}
 	startRole("fleet", 0)
 	startRole("fleet", 1)
+	return directory, controllers, func(index int) { startRole("controller", index) }
+}
 
-	driver := exec.CommandContext(t.Context(), binary, "bench", "--topology", directory, "--scenario", "external-storm", "--duration", "20s", "--output", "json")
+// runDriver passes each line of the driver's progress to handleLine.
+func runDriver(t *testing.T, handleLine func(string), flags ...string) (result report.Report) {
+	driver := exec.CommandContext(t.Context(), clustertest.GetBinary(t), append([]string{"bench", "--output", "json"}, flags...)...)
 	var reportJSON bytes.Buffer
 	driver.Stdout = &reportJSON
 	progress, err := driver.StderrPipe()
 	if err = errors.Join(err, driver.Start()); err != nil {
 		t.Fatal(err)
 	}
-	// The driver prints one such line every 5 s of load.
-	loadLineCount, faultyIndex := 0, 0
 	for lines := bufio.NewScanner(progress); lines.Scan(); {
 		t.Log(lines.Text())
-		_, countsText, isLoadLine := strings.Cut(lines.Text(), "agents_per_controller=")
+		handleLine(lines.Text())
+	}
+	if err := errors.Join(driver.Wait(), json.Unmarshal(reportJSON.Bytes(), &result)); err != nil {
+		t.Fatalf("bench: %v; violations: %v", err, result.Violations)
+	}
+	return result
+}
+
+// TestSeparateRoles kills a controller without telling the driver.
+func TestSeparateRoles(t *testing.T) {
+	clustertest.RunInParallel(t)
+	directory, controllers, restartController := startSeparateRoles(t)
+	// The driver prints one such line every 5 s of load.
+	loadLineCount, faultyIndex := 0, 0
+	result := runDriver(t, func(line string) {
+		_, countsText, isLoadLine := strings.Cut(line, "agents_per_controller=")
 		if !isLoadLine {
-			continue
+			return
 		}
 		switch loadLineCount++; loadLineCount {
 		case 1:
@@ -138,13 +160,9 @@ func TestSeparateRoles(t *testing.T) {
 			faultyIndex = slices.Index(voterCounts, slices.Max(voterCounts))
 			controllers[faultyIndex].Kill()
 		case 2:
-			startRole("controller", faultyIndex)
+			restartController(faultyIndex)
 		}
-	}
-	var result report.Report
-	if err := errors.Join(driver.Wait(), json.Unmarshal(reportJSON.Bytes(), &result)); err != nil {
-		t.Fatalf("bench: %v; violations: %v", err, result.Violations)
-	}
+	}, "--topology", directory, "--scenario", "external-storm", "--duration", "20s")
 	faulty := fmt.Sprint("controller-", faultyIndex)
 	if !slices.ContainsFunc(result.Faults, func(detected report.Fault) bool {
 		return detected.Action == fault.Unreachable && slices.Contains(detected.Targets, faulty) && detected.AgentsMoved > 0 && detected.EndMs < result.DurationMs
@@ -154,4 +172,31 @@ func TestSeparateRoles(t *testing.T) {
 	if result.ClockUncertaintyMs <= 0 || result.SwitchCount != 100 {
 		t.Errorf("clock uncertainty %v ms and %d switches, expected above 0 and 100", result.ClockUncertaintyMs, result.SwitchCount)
 	}
+	checkBreakdown(t, &result, 2)
+}
+
+func TestReplayOnSeparateRolesAnnouncesControllerFaults(t *testing.T) {
+	clustertest.RunInParallel(t)
+	generated := workload.Generate(workload.Options{Profile: getSmallProfile(t), Seed: 2, Duration: 5 * time.Second})
+	generated.Faults = []workload.Fault{
+		{At: time.Second, Action: workload.ActionRestartAgent, Target: "hypervisors:0-19", Duration: time.Second},
+		{At: 2 * time.Second, Action: workload.ActionKill, Target: workload.TargetFollower, Duration: time.Minute},
+	}
+	workloadDirectory := t.TempDir()
+	require.NoError(t, generated.WriteDirectory(workloadDirectory))
+	directory, controllers, _ := startSeparateRoles(t)
+	var killed []string
+	result := runDriver(t, func(line string) {
+		if match := regexp.MustCompile(`"fault due" action=kill controller=(controller-(\d)) unix_ms=\d+ duration_ms=60000`).FindStringSubmatch(line); match != nil {
+			controllers[match[2][0]-'0'].Kill()
+			killed = append(killed, match[1])
+		}
+	}, "--topology", directory, "--workload-directory", workloadDirectory)
+
+	require.Len(t, killed, 1)
+	require.True(t, slices.ContainsFunc(result.Faults, func(detected report.Fault) bool {
+		return detected.Action == fault.Unreachable && slices.Contains(detected.Targets, killed[0])
+	}), "the faults are %+v", result.Faults)
+	require.Equal(t, len(generated.Changes), result.ChangesAcknowledged)
+	require.Greater(t, result.UnreachableLatencyMs.All.Max, 900.0, "the first changes for the stopped agents wait for their return")
 }

@@ -38,7 +38,7 @@ const (
 
 // driveLoad runs the load and the scenario side by side.
 func (r *run) driveLoad(ctx context.Context) error {
-	if r.Scenario.NeedsOldDisks {
+	if r.Scenario.NeedsOldDisks && r.cluster != nil {
 		for _, controller := range r.cluster.Controllers {
 			if err := controller.SaveDisk(); err != nil {
 				return err
@@ -70,12 +70,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 	defer stopLoad()
 	sampler := waitSampler{pool, make(chan uint64)}
 	generator := load.NewGenerator(sampler)
-	timer, err := precisetimer.New()
-	if err != nil {
-		return err
-	}
-	defer timer.Close()
-	generator.Sleep = timer.Sleep
+	generator.Sleep = precisetimer.Sleep
 	if r.Replay != nil {
 		generator.ConflictTimeout = replayConflictTimeout
 	}
@@ -93,6 +88,8 @@ func (r *run) driveLoad(ctx context.Context) error {
 	if !r.Scenario.Idle {
 		group.Go(func() { r.runProbes(loadContext, sampler) })
 	}
+	var floorErr error
+	group.Go(func() { r.floorProbes, floorErr = r.runFloor(loadContext) })
 	group.Go(func() { r.logProgress(loadContext, generator) })
 	var longestStall time.Duration
 	group.Go(func() { longestStall = measureLongestStall(loadContext) })
@@ -111,6 +108,9 @@ func (r *run) driveLoad(ctx context.Context) error {
 		return err
 	}
 
+	if floorErr != nil {
+		r.addWarning("the floor is incomplete: " + floorErr.Error())
+	}
 	r.addFloodCalls(floodCalls)
 	stopWatchers()
 	r.recordUsage(before, after)
@@ -162,7 +162,26 @@ func (r *run) addExternalEvents() (err error) {
 		}
 	}
 	slices.SortFunc(r.events, func(a, b fault.Event) int { return a.Start.Compare(b.Start) })
+	r.checkReplayedFaults()
 	return nil
+}
+
+// checkReplayedFaults warns if the controllers on other machines had fewer faults than the replay asks for.
+func (r *run) checkReplayedFaults() {
+	var plannedCount, seenCount int
+	for _, planned := range r.workload.Faults {
+		if !fault.Action(planned.Action).TargetsAgents() {
+			plannedCount++
+		}
+	}
+	for _, event := range r.events {
+		if event.Controller != "" {
+			seenCount++
+		}
+	}
+	if seenCount < plannedCount {
+		r.addWarning(fmt.Sprintf("the replay has %d faults of controllers, but the polls and the fault log show %d", plannedCount, seenCount))
+	}
 }
 
 func (r *run) runScenario(ctx context.Context) {

@@ -27,6 +27,7 @@ func (r *run) measureLatencies(deliveries []checker.Delivery) {
 		"acknowledgement", format(result.AcknowledgementMs), "convergence", result.ConvergenceMs, "false_failovers", result.FalseFailovers)
 	r.measureFleets(timeline, deliveries)
 	r.measureTenants(timeline, deliveries)
+	r.measureFloor(timeline)
 	r.measurePhases(timeline, deliveries)
 }
 

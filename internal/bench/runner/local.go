@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/process"
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
 	"github.com/nalora-cloud/holdfast/internal/bench/underlay"
+	"github.com/nalora-cloud/holdfast/internal/platform/precisetimer"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -68,6 +69,7 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 		ControllerArguments: r.Local.ControllerArguments,
 		ProxyPeers:          r.Scenario.NeedsProxies || r.Local.RoundTrip > 0,
 		TraceSize:           r.traceSize,
+		ProxySleep:          precisetimer.Sleep,
 		InterceptSyncs:      r.Scenario.NeedsSyncDelay || r.Local.SyncDelay > 0,
 	}
 	options.Disk.LosesUnsyncedWrites = r.Scenario.LosesUnsyncedWrites

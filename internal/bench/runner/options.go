@@ -51,6 +51,8 @@ type Options struct {
 	DisableHedging bool
 	// DisablePhases leaves out the traces from which the report's phases come.
 	DisablePhases bool
+	// DisableFloor leaves out the probes of the report's floor.
+	DisableFloor bool
 	// Baseline, if set, names a variant of package baseline for the agents.
 	Baseline string
 	Hooks    Hooks

@@ -12,6 +12,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/checker"
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/bench/fault"
+	"github.com/nalora-cloud/holdfast/internal/bench/floor"
 	"github.com/nalora-cloud/holdfast/internal/bench/history"
 	"github.com/nalora-cloud/holdfast/internal/bench/monitor"
 	"github.com/nalora-cloud/holdfast/internal/bench/phase"
@@ -59,6 +60,7 @@ type run struct {
 	evidence                     history.Run
 	setupCount                   int // The number of setup calls that precede the changes in evidence.Calls.
 	snapshots                    []benchfleet.Snapshot
+	floorProbes                  []floor.Probe
 	traces                       []phase.Process
 	report                       report.Report
 

@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/bench/phase"
 	"github.com/nalora-cloud/holdfast/internal/bench/report"
 	"github.com/nalora-cloud/holdfast/internal/bench/runner"
 	"github.com/nalora-cloud/holdfast/internal/bench/scenario"
@@ -88,6 +91,39 @@ func checkReport(t *testing.T, result *report.Report) *report.Report {
 	return result
 }
 
+// checkBreakdown fails if a part of the product has lost its call of package phasetrace, among other things.
+func checkBreakdown(t *testing.T, result *report.Report, fleetCount int) {
+	t.Helper()
+	require.NotNil(t, result.PhasesMs)
+	require.Len(t, result.PhasesMs.Steady.Phases, len(phase.All))
+	for index, row := range result.PhasesMs.Steady.Phases {
+		require.Positive(t, row.Max, "phase %s", phase.All[index].Name)
+	}
+	require.Equal(t, result.LatencyMs, result.LatencyMsByTenant.Small)
+	require.NotNil(t, result.FloorMs, "the warnings are %q", result.Warnings)
+	require.Positive(t, result.FloorMs.LastFleet.All.P50)
+	require.Len(t, result.FloorMs.ByFleet, fleetCount)
+	require.Len(t, result.LatencyMsByFleet, fleetCount)
+	for _, fleet := range result.LatencyMsByFleet {
+		require.Positive(t, fleet.All.Count)
+		require.Positive(t, fleet.MachineCores.User)
+	}
+}
+
+func checkTakeover(t *testing.T, result *report.Report) {
+	t.Helper()
+	require.Len(t, result.PhasesMs.Takeovers, 1)
+	var names []string
+	for _, milestone := range result.PhasesMs.Takeovers[0].Milestones {
+		names = append(names, milestone.Name)
+	}
+	require.Subset(t, names, []string{"session_ended", "hello_sent", "hello_received", "granted", "snapshot_encoded", "snapshot_verified"})
+	// On a loaded machine, the target can have been replaced as leader since its last poll.
+	if slices.Contains(names, "leader_lost") {
+		require.Subset(t, names, []string{"leader_elected", "first_commit"})
+	}
+}
+
 func TestScenarios(t *testing.T) {
 	t.Parallel()
 	for _, tested := range scenario.All {
@@ -113,8 +149,12 @@ func TestScenarios(t *testing.T) {
 			if !tested.Idle && result.Coverage.Waits == 0 {
 				t.Error("no wait was checked")
 			}
+			if tested.Name == "crash-leader" {
+				checkTakeover(t, result)
+			}
 			switch tested.Name {
 			case "steady":
+				checkBreakdown(t, result, 1)
 				if result.BytesPerSecondByCause["delta"] == 0 {
 					t.Errorf("the bytes per second by cause are %v, expected some deltas", result.BytesPerSecondByCause)
 				}

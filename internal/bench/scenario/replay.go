@@ -17,7 +17,7 @@ import (
 // up the next one. Otherwise simultaneous faults resolve in the file's order.
 const claimOrderTimeout = 10 * time.Millisecond
 
-// NewReplay returns the scenario that injects the faults of replayed.
+// NewReplay returns the scenario that injects the faults of replayed. On other machines, it only announces those of controllers.
 func NewReplay(replayed *workload.Workload) Scenario {
 	scenario := Scenario{Name: "replay", Remote: true, DetectsFaults: true}
 	if len(replayed.Changes) > 0 {
@@ -28,7 +28,6 @@ func NewReplay(replayed *workload.Workload) Scenario {
 		action := fault.Action(planned.Action)
 		scenario.NeedsProxies = scenario.NeedsProxies || action.NeedsProxies()
 		scenario.NeedsOldDisks = scenario.NeedsOldDisks || action == fault.RestoreOldDisk
-		scenario.Remote = scenario.Remote && action.TargetsAgents()
 		if action == fault.PartitionAgents {
 			partitionTargets = append(partitionTargets, planned.Target)
 		}
@@ -68,6 +67,10 @@ func (e *Environment) replayFaults(ctx context.Context, faults []workload.Fault)
 		}
 		claimed := make(chan struct{})
 		group.Go(func() error {
+			if e.Cluster == nil {
+				defer close(claimed)
+				return e.Injector.AnnounceFault(groupContext, e.Topology.Controllers, action, fault.Target(planned.Target), planned.Duration)
+			}
 			controller, err := e.Injector.ClaimController(groupContext, fault.Target(planned.Target))
 			close(claimed)
 			if err != nil {

@@ -29,6 +29,8 @@ type Topology struct {
 	ClusterID     string       `json:"cluster_id"`
 	Controllers   []Controller `json:"controllers"`
 	Fleets        []Fleet      `json:"fleets,omitempty"`
+	// HasFloor makes each voter and each fleet run its role of the floor's probe.
+	HasFloor bool `json:"has_floor,omitempty"`
 	// Directory is the absolute path of the directory that holds the file.
 	Directory string `json:"-"`
 }
@@ -162,6 +164,7 @@ func CreateForHosts(directory string, hosts Hosts) (*Topology, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.HasFloor = true
 	usedPortCounts := make(map[string]int)
 	allocateAddress := func(host string) (string, error) {
 		port := hosts.FirstPort + usedPortCounts[host]

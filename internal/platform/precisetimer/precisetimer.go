@@ -5,10 +5,35 @@ package precisetimer
 import (
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// RuntimeTimerError is above the error of the runtime's timers. A wait that must be
+// interruptible can use one of those until this long before its end.
+const RuntimeTimerError = 2 * time.Millisecond
+
+// idleTimers needs no Close, because the finalizer of an os.File closes it.
+var idleTimers sync.Pool
+
+// Sleep is Timer.Sleep for any goroutine. It is time.Sleep if the process has no free descriptor.
+func Sleep(duration time.Duration) {
+	if duration <= 0 {
+		return
+	}
+	timer, isIdle := idleTimers.Get().(*Timer)
+	if !isIdle {
+		var err error
+		if timer, err = New(); err != nil {
+			time.Sleep(duration)
+			return
+		}
+	}
+	timer.Sleep(duration)
+	idleTimers.Put(timer)
+}
 
 // Timer is a timerfd, which wakes a goroutine through the network poller. One goroutine may sleep on it at a time.
 type Timer struct {

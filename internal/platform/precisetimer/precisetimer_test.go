@@ -15,6 +15,7 @@ func TestSleepNeverReturnsEarly(t *testing.T) {
 	for _, duration := range []time.Duration{0, -time.Second, time.Nanosecond, 300 * time.Microsecond, 5 * time.Millisecond} {
 		start := time.Now()
 		timer.Sleep(duration)
-		require.GreaterOrEqual(t, time.Since(start), duration)
+		Sleep(duration)
+		require.GreaterOrEqual(t, time.Since(start), 2*duration)
 	}
 }
