@@ -88,6 +88,7 @@ run_main_stages() {
   export HOLDFAST_TEST_BINARY=$work_directory/holdfast
   start_in_background run_stage "the tests of deadlines" -parallel $((core_count >= 10 ? core_count / 10 : 1)) "${deadline_packages[@]}"
   start_in_background run_socket_and_cluster_stages
+  start_in_background run_command "the tests of the Neutron driver" integrations/neutron/test.sh
   # On a small machine, a guest needs all cores.
   run_stage "the tests with guests" -parallel $((core_count >= 8 ? 2 * core_count : 1)) "${guest_packages[@]}"
   wait

@@ -1,10 +1,12 @@
 package benchfleet
 
 import (
+	"errors"
 	"net"
 	"syscall"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // relayedConnection is the agent's end of a relay, with the addresses of the TCP connection behind it.
@@ -18,7 +20,7 @@ func (c relayedConnection) RemoteAddr() net.Addr { return c.socket.RemoteAddr() 
 
 // dialDatagram is the agent's DialDatagram.
 func (h *host) dialDatagram(controller agent.Controller, connection net.Conn) (net.Conn, error) {
-	socket, err := agent.DialDatagram(controller, connection)
+	socket, err := sockets.GetNetwork(h.lifetime).DialDatagrams(connection)
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +36,10 @@ type filteredSocket struct {
 
 // SyscallConn gives the agent the arrival times of its datagrams.
 func (s filteredSocket) SyscallConn() (syscall.RawConn, error) {
-	return s.Conn.(syscall.Conn).SyscallConn()
+	if socket, isSocket := s.Conn.(syscall.Conn); isSocket {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (s filteredSocket) isBlocked() bool {

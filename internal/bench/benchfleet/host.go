@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/history"
 	"github.com/nalora-cloud/holdfast/internal/bench/link"
 	"github.com/nalora-cloud/holdfast/internal/transport/dial"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // relayQueueLength is small, to keep thousands of relays cheap. A partitioned
@@ -50,7 +51,13 @@ type host struct {
 
 type hostConnection struct {
 	controller string
-	*net.TCPConn
+	tcpConnection
+}
+
+// tcpConnection is a *net.TCPConn, or a connection of a simulated network.
+type tcpConnection interface {
+	net.Conn
+	SetNoDelay(bool) error
 }
 
 // startAgent requires agentMutex.
@@ -192,11 +199,11 @@ func (h *host) dialController(ctx context.Context, controller agent.Controller) 
 	if !reachable {
 		return nil, errUnreachable
 	}
-	connection, err := dial.Connect(ctx, &net.Dialer{}, controller.Address)
+	connection, err := dial.Connect(ctx, sockets.GetDialer(ctx), controller.Address)
 	if err != nil {
 		return nil, err
 	}
-	if !h.trackConnection(hostConnection{controller.Name, connection.(*net.TCPConn)}) {
+	if !h.trackConnection(hostConnection{controller.Name, connection.(tcpConnection)}) {
 		connection.Close()
 		return nil, errUnreachable
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/platform/hugepage"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
 )
 
@@ -58,7 +59,7 @@ func Serve(ctx context.Context, cluster *topology.Topology, index int) error {
 	if err != nil {
 		return err
 	}
-	listener, err := tls.Listen("tcp", topology.GetListenAddress(cluster.Fleets[index].Address), credentials.NewServerConfig(pki.RoleAdmin))
+	listener, err := sockets.GetNetwork(ctx).Listen("tcp", topology.GetListenAddress(cluster.Fleets[index].Address))
 	if err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func Serve(ctx context.Context, cluster *topology.Topology, index int) error {
 	defer fail(nil)
 	httpServer := &http.Server{Handler: s.newHandler(), ReadHeaderTimeout: time.Minute}
 	defer httpServer.Close()
-	go func() { fail(httpServer.Serve(listener)) }()
+	go func() { fail(httpServer.Serve(tls.NewListener(listener, credentials.NewServerConfig(pki.RoleAdmin)))) }()
 
 	ticker := time.NewTicker(observationInterval)
 	defer ticker.Stop()

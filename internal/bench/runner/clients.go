@@ -59,5 +59,5 @@ func (r *run) newClientFor(endpoints []string, disableHedging bool) (*client.Cli
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Endpoints: endpoints, TLS: tlsConfig, DisableHedging: disableHedging})
+	return client.New(client.Config{Endpoints: endpoints, TLS: tlsConfig, DisableHedging: disableHedging, Dialer: r.dialer})
 }

@@ -59,7 +59,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 		return err
 	}
 
-	pool, disconnect, err := r.connectLoad()
+	pool, disconnect, err := r.connectLoad(ctx)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ type Hooks struct {
 	// WrapService wraps each service that a probe calls.
 	WrapService func(holdfastv1connect.IntentServiceClient) holdfastv1connect.IntentServiceClient
 	// StartLoadProxy starts the endpoint that receives the load in place of the controllers.
-	StartLoadProxy func(*client.Client, *topology.Topology) (address string, proxy io.Closer, err error)
+	StartLoadProxy func(context.Context, *client.Client, *topology.Topology) (address string, proxy io.Closer, err error)
 }
 
 func (h Hooks) wrapService(service holdfastv1connect.IntentServiceClient) holdfastv1connect.IntentServiceClient {
@@ -30,11 +30,11 @@ func (h Hooks) wrapService(service holdfastv1connect.IntentServiceClient) holdfa
 }
 
 // connectLoad returns the clients that carry the load: r.loadClients, unless a hook starts a proxy.
-func (r *run) connectLoad() (clients *clientPool, disconnect func(), err error) {
+func (r *run) connectLoad(ctx context.Context) (clients *clientPool, disconnect func(), err error) {
 	if r.Hooks.StartLoadProxy == nil {
 		return &r.loadClients, func() {}, nil
 	}
-	address, proxy, err := r.Hooks.StartLoadProxy(r.api, r.topology)
+	address, proxy, err := r.Hooks.StartLoadProxy(ctx, r.api, r.topology)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -63,7 +63,7 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 		defer removeDirectory()
 	}
 	options := cluster.Options{
-		Directory: r.Local.Directory, RuntimeDirectory: runtimeDirectory, Binary: r.Local.Binary,
+		Directory: r.Local.Directory, RuntimeDirectory: runtimeDirectory, Binary: r.Local.Binary, Launcher: r.Local.Launcher,
 		VoterCount: r.Local.VoterCount, NonVoterCount: r.Local.NonVoterCount,
 		BenchmarkFleetCount: r.getLocalFleetCount(),
 		ControllerArguments: r.Local.ControllerArguments,

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/bench/process"
 	"github.com/nalora-cloud/holdfast/internal/bench/scenario"
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
 	"github.com/nalora-cloud/holdfast/internal/bench/underlay"
@@ -75,6 +76,8 @@ type Options struct {
 type LocalOptions struct {
 	// Binary is the path of holdfast. Default: the running executable.
 	Binary string
+	// Launcher is that of cluster.Options.
+	Launcher process.Launcher
 	// Directory, if set, must not hold a cluster, and is kept. Default: a
 	// temporary directory, of which only the logs of a failed run are kept.
 	Directory string

@@ -21,6 +21,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
 	"github.com/nalora-cloud/holdfast/internal/bench/underlay"
 	"github.com/nalora-cloud/holdfast/internal/bench/workload"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // run is the state of one call of Run.
@@ -41,6 +42,7 @@ type run struct {
 	// hosts is nil without an underlay.
 	hosts       []*underlay.Host
 	topology    *topology.Topology
+	dialer      client.Dialer
 	httpClient  *http.Client
 	api         *client.Client
 	loadClients clientPool
@@ -75,7 +77,7 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	r := &run{Options: options, origin: time.Now(), originRecord: history.Now()}
+	r := &run{Options: options, dialer: sockets.GetDialer(ctx), origin: time.Now(), originRecord: history.Now()}
 	r.report = report.Report{
 		Profile: r.Profile.Name, Scenario: r.Scenario.Name, Baseline: r.Baseline, Seed: r.Seed,
 		Warnings: []string{}, Violations: []checker.Violation{}, ViolationCounts: make(map[checker.Kind]int),

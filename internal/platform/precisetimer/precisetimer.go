@@ -53,7 +53,8 @@ func New() (*Timer, error) {
 
 // Sleep returns after duration, or at once if that is not positive.
 func (t *Timer) Sleep(duration time.Duration) {
-	if duration <= 0 {
+	if duration <= 0 || isVirtualTime {
+		time.Sleep(duration)
 		return
 	}
 	// Both calls fail only after Close.

@@ -105,9 +105,7 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	if options.Directory == "" {
 		options.Directory = t.TempDir()
 	}
-	if virtualtime.IsActive() {
-		options.Launcher = embeddedLauncher{}
-	}
+	options.Launcher = GetLauncher()
 	t.Cleanup(func() { PrintLogsOnFailure(t, options.Directory) })
 	ctx, cancel := context.WithTimeout(virtualtime.WithNetwork(t.Context()), startTimeout)
 	defer cancel()

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/bench/process"
 	"github.com/nalora-cloud/holdfast/internal/cli"
+	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/testbed/simnet"
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
@@ -20,11 +23,23 @@ import (
 // embeddedBinary is the path of holdfast in virtual time. No file has it.
 const embeddedBinary = "/embedded/holdfast"
 
+// GetLauncher returns the launcher of the binary that GetBinary returns.
+func GetLauncher() process.Launcher {
+	if virtualtime.IsActive() {
+		return embeddedLauncher{}
+	}
+	return process.System
+}
+
 // embeddedLauncher runs the commands of holdfast as goroutines on the simulated loopback host. What it
 // cannot do faithfully fails the test: SIGSTOP, another binary, a namespace or a filter of system calls.
 type embeddedLauncher struct{}
 
 func (embeddedLauncher) Start(preparations []func() error, command []string, logFile string, environment ...string) (*process.Process, error) {
+	// These variables only tune or trace a process.
+	environment = slices.DeleteFunc(slices.Clone(environment), func(variable string) bool {
+		return strings.HasPrefix(variable, "GOMAXPROCS=") || strings.HasPrefix(variable, phasetrace.FileVariable+"=")
+	})
 	if len(preparations) > 0 || len(environment) > 0 {
 		return nil, fmt.Errorf("%s needs a real process for its preparations or its environment", command)
 	}

@@ -23,6 +23,19 @@ func MainWithoutLoad(m *testing.M) {
 // Call it in a test or in its subtests, not in both.
 func RunInParallel(t *testing.T) {
 	t.Parallel()
+	acquireSlot(t)
+}
+
+// Delegate is virtualtime.Delegate for a cluster under load, which needs a slot if it runs in real time.
+func Delegate(t *testing.T) bool {
+	if virtualtime.Delegate(t) {
+		return true
+	}
+	acquireSlot(t)
+	return false
+}
+
+func acquireSlot(t *testing.T) {
 	if virtualtime.IsActive() {
 		return
 	}

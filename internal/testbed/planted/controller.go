@@ -46,7 +46,7 @@ func ConfigureDisk(defect Defect, disk *cluster.DiskOptions) {
 func configureRestarts(defect Defect, running *cluster.Cluster) {
 	if defect == SlowRestart {
 		for _, controller := range running.Controllers {
-			controller.Command = append([]string{"sh", "-c", `sleep 12; exec "$0" "$@"`}, controller.Command...)
+			controller.Launcher = slowLauncher{controller.Launcher}
 		}
 	}
 }

@@ -16,11 +16,12 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/cli"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/planted"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestMain(m *testing.M) {
+	planted.RegisterAgentDefects()
 	if len(os.Args) > 1 && os.Args[1] == "bench" { // A run has started this binary as its fleet.
-		planted.RegisterAgentDefects()
 		os.Exit(cli.Main())
 	}
 	clustertest.Main(m)
@@ -29,8 +30,11 @@ func TestMain(m *testing.M) {
 func runWithDefect(t *testing.T, defect planted.Defect, options runner.Options) *report.Report {
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	options.Local = runner.LocalOptions{Binary: clustertest.GetBinary(t), Directory: t.TempDir(), VoterCount: 3}
-	result, err := runner.Run(t.Context(), planted.ConfigureRun(defect, executable, options))
+	options.Local = runner.LocalOptions{Binary: clustertest.GetBinary(t), Launcher: clustertest.GetLauncher(), Directory: t.TempDir(), VoterCount: 3}
+	if virtualtime.IsActive() {
+		executable, options.DisableFloor = options.Local.Binary, true // The floor has real sockets.
+	}
+	result, err := runner.Run(virtualtime.WithNetwork(t.Context()), planted.ConfigureRun(defect, executable, options))
 	require.NoError(t, err)
 	return result
 }
@@ -65,7 +69,9 @@ func TestEachDefectIsCaught(t *testing.T) {
 		planted.AcknowledgeBeforeCommit: {checker.KindNoMajority, checker.KindLostChange},
 	} {
 		t.Run(cmp.Or(string(defect), "none"), func(t *testing.T) {
-			clustertest.RunInParallel(t)
+			if clustertest.Delegate(t) {
+				return
+			}
 			result := runWithDefect(t, defect, runner.Options{Replay: replay})
 			t.Logf("violations: %v; redundant writes: %d", result.ViolationCounts, result.RedundantWrites)
 			if defect == "" && len(result.Violations) > 0 {
@@ -80,7 +86,7 @@ func TestEachDefectIsCaught(t *testing.T) {
 	}
 }
 
-// These defects need the faults of a scenario. The runner's tests run the same scenarios without them.
+// These defects need the faults of a scenario, which has no violation without them.
 func TestEachDefectOfAScenarioIsCaught(t *testing.T) {
 	t.Parallel()
 	profile, err := workload.ParseProfile("nalora-0.01x")
@@ -96,12 +102,18 @@ func TestEachDefectOfAScenarioIsCaught(t *testing.T) {
 		planted.StaleList:   {"majority-loss", checker.KindNoMajority},
 	} {
 		t.Run(string(defect), func(t *testing.T) {
-			clustertest.RunInParallel(t)
+			if clustertest.Delegate(t) {
+				return
+			}
 			selected, err := scenario.Find(tested.scenario)
 			if err != nil {
 				t.Fatal(err)
 			}
-			result := runWithDefect(t, defect, runner.Options{Profile: profile, Scenario: selected, Seed: 1, Rate: 50})
+			// Dropping unsynced writes needs real processes, and no defect here depends on it.
+			selected.LosesUnsyncedWrites = selected.LosesUnsyncedWrites && !virtualtime.IsActive()
+			options := runner.Options{Profile: profile, Scenario: selected, Seed: 1, Rate: 50}
+			require.Empty(t, runWithDefect(t, "", options).Violations)
+			result := runWithDefect(t, defect, options)
 			t.Logf("violations: %v", result.ViolationCounts)
 			if result.ViolationCounts[tested.expected] == 0 {
 				t.Errorf("no violation of kind %s among %v", tested.expected, result.Violations)

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
 	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
 // commitTimeout is how long the proxy waits for a commit before it acknowledges without one.
@@ -26,12 +26,12 @@ const commitTimeout = 500 * time.Millisecond
 // is only in its own log, it is right as long as the commit follows, and loses
 // the write when no majority exists. It serves Apply and Get on a loopback
 // address with a controller's credentials, and forwards to cluster.
-func startAPIProxy(cluster *client.Client, running *topology.Topology) (address string, proxy io.Closer, err error) {
+func startAPIProxy(ctx context.Context, cluster *client.Client, running *topology.Topology) (address string, proxy io.Closer, err error) {
 	credentials, err := pki.LoadCredentials(running.GetServerFiles(running.Controllers[0].Name))
 	if err != nil {
 		return "", nil, err
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := sockets.GetNetwork(ctx).Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", nil, err
 	}

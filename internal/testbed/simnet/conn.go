@@ -94,6 +94,16 @@ func (c *conn) getFreeBufferSize() int {
 	return c.sendBufferSize - c.unsent.Len() - (c.sentBytes - c.acknowledgedBytes)
 }
 
+// SetNoDelay changes nothing. Like that of a net.TCPConn, it fails after Close.
+func (c *conn) SetNoDelay(bool) error {
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	if c.isReleased {
+		return net.ErrClosed
+	}
+	return nil
+}
+
 func (c *conn) Close() error {
 	c.network.mutex.Lock()
 	defer c.network.mutex.Unlock()
