@@ -1,12 +1,15 @@
 package phasetrace
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"unsafe"
@@ -16,8 +19,9 @@ import (
 const Path = "/debug/phases"
 
 const (
-	countHeader = "Holdfast-Event-Count"
-	clockHeader = "Holdfast-Unix-Microseconds"
+	countHeader       = "Holdfast-Event-Count"
+	clockHeader       = "Holdfast-Unix-Microseconds"
+	collectionsHeader = "Holdfast-Collection-Ends"
 )
 
 // ErrNotRecording means that a process has not called Start, or that its release has no trace.
@@ -31,6 +35,8 @@ type Trace struct {
 	IsTruncated bool
 	// UnixMicroseconds is the process's clock when it answered.
 	UnixMicroseconds int64
+	// CollectionEnds has the times, on that clock, at which its last 256 garbage collections finished marking.
+	CollectionEnds []int64
 }
 
 // ServeHTTP sends this process's first events, as many as the query parameter limit says, in its own byte order.
@@ -49,8 +55,21 @@ func ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	events := source.events[:min(count, limit, uint64(len(source.events)))]
 	response.Header().Set("Content-Type", "application/octet-stream")
 	response.Header().Set(countHeader, strconv.FormatUint(count, 10))
+	response.Header().Set(collectionsHeader, formatCollectionEnds())
 	response.Header().Set(clockHeader, strconv.FormatInt(readClock(), 10))
 	_, _ = response.Write(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(events))), len(events)*EventSize)) // The client reports a truncated response.
+}
+
+// formatCollectionEnds returns a JSON array.
+func formatCollectionEnds() string {
+	var statistics debug.GCStats
+	debug.ReadGCStats(&statistics)
+	ends := make([]int64, len(statistics.PauseEnd))
+	for index, end := range statistics.PauseEnd {
+		ends[index] = end.UnixMicro()
+	}
+	text, _ := json.Marshal(ends) // Integers always have an encoding.
+	return string(text)
 }
 
 // Fetch returns up to maxEventCount events of the process that serves baseURL.
@@ -71,12 +90,14 @@ func Fetch(ctx context.Context, client *http.Client, baseURL string, maxEventCou
 	}
 	count, countErr := strconv.Atoi(response.Header.Get(countHeader))
 	clock, clockErr := strconv.ParseInt(response.Header.Get(clockHeader), 10, 64)
+	var collectionEnds []int64
+	collectionsErr := json.Unmarshal([]byte(cmp.Or(response.Header.Get(collectionsHeader), "[]")), &collectionEnds)
 	data, readErr := io.ReadAll(response.Body)
-	if err := errors.Join(countErr, clockErr, readErr); err != nil {
+	if err := errors.Join(countErr, clockErr, collectionsErr, readErr); err != nil {
 		return trace, fmt.Errorf("GET %s: %w", request.URL, err)
 	}
 	order := binary.NativeEndian
-	trace = Trace{Events: make([]Event, 0, len(data)/EventSize), IsTruncated: count > len(data)/EventSize, UnixMicroseconds: clock}
+	trace = Trace{Events: make([]Event, 0, len(data)/EventSize), IsTruncated: count > len(data)/EventSize, UnixMicroseconds: clock, CollectionEnds: collectionEnds}
 	for record := range slices.Chunk(data[:len(data)/EventSize*EventSize], EventSize) {
 		// A slot stays empty if its process was killed between taking and filling it.
 		if stamp := order.Uint64(record); stamp != 0 {

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,7 @@ func TestEventsSurviveARestartUntilTheFileIsFull(t *testing.T) {
 	RecordRequest(RequestReceived, "request")
 	require.NoError(t, Start(path))
 	RecordSwitch(Encoded, "hv-1", 7)
+	runtime.GC()
 	trace, err := Fetch(t.Context(), server.Client(), server.URL, 10)
 	require.NoError(t, err)
 	require.False(t, trace.IsTruncated)
@@ -32,6 +34,9 @@ func TestEventsSurviveARestartUntilTheFileIsFull(t *testing.T) {
 	first, second := trace.Events[0].GetUnixMicroseconds(), trace.Events[1].GetUnixMicroseconds()
 	require.Equal(t, []Event{NewEvent(RequestReceived, first, HashName("request"), 0), NewEvent(Encoded, second, HashName("hv-1"), 7)}, trace.Events)
 	require.IsNonDecreasing(t, []int64{start, first, second, trace.UnixMicroseconds})
+
+	require.NotEmpty(t, trace.CollectionEnds)
+	require.InDelta(t, trace.UnixMicroseconds, trace.CollectionEnds[0], 60e6)
 
 	RecordLog(Committed, 8)
 	RecordLog(Committed, 9)

@@ -22,6 +22,10 @@ type Process struct {
 	phasetrace.Trace
 }
 
+func (p *Process) toDriverTime(unixMicroseconds int64) history.Time {
+	return history.Time(unixMicroseconds * 1000).Add(p.ClockOffset)
+}
+
 // event is a phasetrace.Event on the driver's clock. The zero value means that none was found.
 type event struct {
 	time    history.Time
@@ -59,7 +63,7 @@ func NewIndex(processes []Process, voterCount int) *Index {
 			if key.kind >= phasetrace.Proposed && key.kind < phasetrace.Encoded {
 				key.key = uint32(processIndex)
 			}
-			lastTime = history.Time(recorded.GetUnixMicroseconds() * 1000).Add(process.ClockOffset)
+			lastTime = process.toDriverTime(recorded.GetUnixMicroseconds())
 			x.lists[key] = append(x.lists[key], event{lastTime, recorded.Version, int32(processIndex)})
 		}
 		if process.IsTruncated {

@@ -50,6 +50,8 @@ type Path struct {
 	Durations [len(All)]time.Duration
 	// Controller sent the change to the last switch, which is in Fleet.
 	Controller, Fleet string
+	// These say that the process was probably collecting garbage while the change was on its way.
+	IsControllerCollecting, IsFleetCollecting bool
 }
 
 // FindPath returns false if the traces do not cover change. A stage without an event counts toward the next phase.
@@ -88,7 +90,20 @@ func (x *Index) FindPath(change Change) (path Path, isFound bool) {
 		// A bulk transfer has no Sent, and a packet can be received before the call that sends its batch returns.
 		encoded.time, cmp.Or(x.selectEvents(phasetrace.Sent, hypervisor, interval{encoded.time, received.time}).findProcess(master).time, received.time), received.time, change.Arrived,
 	}
-	return Path{Durations: computeDurations(change.Scheduled, ends), Controller: x.processes[master].Name, Fleet: x.processes[received.process].Name}, true
+	controller, fleet := &x.processes[master], &x.processes[received.process]
+	return Path{
+		Durations: computeDurations(change.Scheduled, ends), Controller: controller.Name, Fleet: fleet.Name,
+		IsControllerCollecting: controller.isCollecting(period), IsFleetCollecting: fleet.isCollecting(period),
+	}, true
+}
+
+// isCollecting reports whether a collection ended during period or soon after it. The runtime does not say when one began.
+func (p *Process) isCollecting(period interval) bool {
+	const assumedDuration = 100 * time.Millisecond
+	return slices.ContainsFunc(p.CollectionEnds, func(unixMicroseconds int64) bool {
+		end := p.toDriverTime(unixMicroseconds)
+		return end >= period.start && end <= period.end.Add(assumedDuration)
+	})
 }
 
 // findMajoritySync returns the sync with which a majority of the voters had version, or the last one that was recorded.

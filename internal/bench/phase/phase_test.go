@@ -75,6 +75,15 @@ func TestMissingStageCountsTowardTheNextPhase(t *testing.T) {
 	require.Equal(t, expected, path)
 }
 
+func TestPathNotesACollectionOnItsWay(t *testing.T) {
+	processes, change := newProcesses()
+	processes[3].CollectionEnds = []int64{origin + 200_000, origin - 5000}
+	processes[4].CollectionEnds = []int64{origin + 50_000 - processes[4].ClockOffset.Microseconds()}
+	path, _ := NewIndex(processes, 3).FindPath(change)
+	require.False(t, path.IsControllerCollecting)
+	require.True(t, path.IsFleetCollecting)
+}
+
 func TestChangeAfterTheEndOfATraceIsNotSampled(t *testing.T) {
 	processes, change := newProcesses()
 	processes[1].IsTruncated = true

@@ -80,7 +80,8 @@ func (s SlowestChanges) formatCauses() string {
 	addMostFrequent(s.Phases, 3)
 	addMostFrequent(s.Controllers, 1)
 	addMostFrequent(s.Fleets, 1)
-	return fmt.Sprintf("of the slowest %d: %s, wide %d", s.Count, strings.Join(parts, ", "), s.WideCount)
+	return fmt.Sprintf("of the slowest %d: %s, wide %d, controller GC %d, fleet GC %d",
+		s.Count, strings.Join(parts, ", "), s.WideCount, s.ControllerCollectionCount, s.FleetCollectionCount)
 }
 
 // formatFigures joins milliseconds with slashes, each with at most three significant digits.

@@ -43,6 +43,9 @@ type SlowestChanges struct {
 	Phases      map[string]int `json:"phases"`
 	Controllers map[string]int `json:"controllers"`
 	Fleets      map[string]int `json:"fleets"`
+	// These count those whose controller or fleet was probably collecting garbage.
+	ControllerCollectionCount int `json:"controller_collection_count"`
+	FleetCollectionCount      int `json:"fleet_collection_count"`
 }
 
 // WideProgress says when half, 90% and all of their switches had the changes with a fan-out above 1,000.
@@ -131,6 +134,12 @@ func countSlowest(changes []TracedChange) SlowestChanges {
 		slowest.Fleets[change.Fleet]++
 		if change.FanOut > wideFanOut {
 			slowest.WideCount++
+		}
+		if change.IsControllerCollecting {
+			slowest.ControllerCollectionCount++
+		}
+		if change.IsFleetCollecting {
+			slowest.FleetCollectionCount++
 		}
 	}
 	return slowest

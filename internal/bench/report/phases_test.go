@@ -25,6 +25,7 @@ func newPhaseReport(t *testing.T) *Report {
 		}
 		if index%200 >= 198 {
 			change.Durations[6], change.Latency, change.Controller = 11*time.Millisecond, 26*time.Millisecond, "c"
+			change.IsFleetCollecting = index%2 == 0
 			change.FanOut, change.HalfLatency, change.MostLatency = wideFanOut+1, 20*time.Millisecond, 24*time.Millisecond
 		}
 		changes = append(changes, change)
@@ -43,7 +44,7 @@ func TestPhasesNameWhatWasLast(t *testing.T) {
 	require.Equal(t, PhaseRow{"sync", phase.Disk, Percentiles{Distribution{200, 1, 1, 11}, 1}, 1, 11}, phases.Steady.Phases[6])
 	require.Equal(t, PhaseRow{"total", "", Percentiles{Distribution{200, 16, 16, 26}, 16}, 16, 26}, phases.Steady.Total)
 	require.Equal(t, map[phase.Activity]float64{phase.Waiting: 4, phase.Sending: 6, phase.Computing: 4, phase.Disk: 2}, phases.Steady.Activities)
-	require.Equal(t, SlowestChanges{2, 2, map[string]int{"sync": 2}, map[string]int{"c": 2}, map[string]int{"f": 2}}, phases.Steady.Slowest)
+	require.Equal(t, SlowestChanges{2, 2, map[string]int{"sync": 2}, map[string]int{"c": 2}, map[string]int{"f": 2}, 0, 1}, phases.Steady.Slowest)
 	require.Equal(t, WideProgress{Distribution{2, 20, 20, 20}, Distribution{2, 24, 24, 24}, Distribution{2, 26, 26, 26}}, phases.Steady.Wide)
 	require.Equal(t, []Takeover{{1000, []Milestone{{"granted", Percentiles{Distribution{2, 1, 3, 3}, 3}}}}}, phases.Takeovers)
 }
