@@ -1,0 +1,113 @@
+# Where the time goes
+
+The main job: get each change onto every affected switch at `nalora` (4,000 switches, 2,000 changes/s) while the leader crashes. Times are in ms, and a / b is p50 / p99. [The benchmark's page](../docs/benchmark.md#phases) defines the phases, and [phase-trace.md](phase-trace.md) says how they are measured.
+
+```sh
+holdfast bench --profile nalora --scenario crash-leader --output json
+```
+
+## Before the speed work
+
+Commit `d6f84fc`: the pacer, the log and the client of `b605e35`, with the phase trace. Five controllers, four fleets and the driver shared one 32-core AMD EPYC virtual machine.
+
+**A change took 17.0 / 28.3, and the hardware needs 0.7 / 3 to 4.5. Of the typical change's time, 56% was the pacer's deliberate hold.**
+
+### The runs
+
+Six runs, alternately without and with the trace. The machine's host was busy, so each row has the cores that it withheld. None had a violation, a redundant write or a false failover.
+
+| Run | Trace | Stolen cores | Steady | 5 s after the crash | Last sweep | Acknowledgement | Cores per controller; of the fleets | Packets/s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | No | 15.1 | 39.6 / 497 | 138 / 418 | 528 | 93 / 398 | 1.15; 6.9 | 122,000 |
+| 2 | Yes | 1.2 | 17.0 / 28.3 | 16.9 / 65.3 | 124 | 6.7 / 15.3 | 1.78; 11.3 | 257,000 |
+| 3 | No | 0.1 | 15.4 / 32.0 | 14.7 / 33.4 | 92 | 5.2 / 11.5 | 1.77; 11.3 | 261,000 |
+| 4 | Yes | 3.6 | 21.0 / 41.5 | 26.9 / 57.6 | 83 | 8.3 / 30.6 | 1.67; 10.6 | 247,000 |
+| 5 | No | 2.3 | 17.3 / 60.2 | 23.2 / 56.2 | 120 | 7.8 / 27.6 | 1.75; 11.2 | 251,000 |
+| 6 | Yes | 2.7 | 18.1 / 50.0 | 24.8 / 55.2 | 99 | 8.3 / 30.7 | 1.75; 11.1 | 248,000 |
+
+The rest of this section is from run 2, the traced run that lost least, unless it says otherwise. Only run 3 was on a quiet host, so a later run's p99 compares fairly only with that one, or with a run of this commit beside it.
+
+### The limit
+
+The limit counts what no design can leave out. Its terms come from microbenchmarks in C on a 32-core machine. They were run before this series, and not repeated for it.
+
+| Term | Typical change: 23 switches | The widest 1%: 2,437 switches or more |
+|---|---|---|
+| One direct write and sync, on a majority | 0.3 | 0.3 |
+| One packet to each switch, sent from 20 threads and read | 0.2 | 2.3 |
+| The rest, by subtraction: the hops from the client to the leader, to a follower and back, and executing | 0.2 | 0.4 to 1.9 |
+| **Limit** | **0.7** | **3 to 4.5** |
+| Measured, steady | 17.0: 24 times | 28.3: 6 to 9 times |
+
+A crash adds nothing to the limit's p99 if the takeover takes under 50 ms, because fewer than 1% of the window's changes then meet it. On one machine the limit assumes free cores, and the 4,000 simulated agents take 11 of the 32.
+
+### Each phase
+
+The path of each change to its last switch: 14,164 steady changes, and 10,000 in the 5 s after the crash. The means sum to the total, and the percentiles do not.
+
+| Phase | Activity | p50 | p90 | p99 | Last | Mean of the fastest 90% | Mean of the slowest 1% | After the crash: p99 | Its slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|
+| `schedule` | Waiting | 0.15 | 0.65 | 2.1 | 7.3 | 0.27 | 0.44 | 2.2 | 0.59 |
+| `client` | Sending | 1.4 | 2.6 | 4.3 | 13.7 | 1.5 | 3.0 | 5.1 | 3.3 |
+| `admit` | Computing | 0.09 | 0.19 | 0.54 | 2.5 | 0.12 | 0.14 | 0.59 | 0.73 |
+| `propose` | Waiting | 0.05 | 0.41 | 1.6 | 8.2 | 0.15 | 0.53 | 1.5 | 0.90 |
+| `append` | Sending | 0.28 | 0.71 | 1.5 | 4.1 | 0.35 | 0.51 | 2.0 | 0.79 |
+| `disk_queue` | Disk | 0.22 | 1.3 | 2.6 | 4.7 | 0.48 | 0.47 | 2.9 | 2.1 |
+| `sync` (two in series) | Disk | 1.6 | 2.7 | 3.9 | 7.2 | 1.7 | 2.5 | 4.5 | 2.7 |
+| `commit` | Sending | 0.29 | 0.74 | 1.9 | 3.3 | 0.38 | 0.54 | 1.9 | 0.70 |
+| `notify` | Sending | 0.28 | 0.94 | 2.8 | 9.1 | 0.42 | 0.51 | 2.8 | 0.62 |
+| `apply_queue` | Waiting | 0.02 | 0.15 | 1.8 | 7.2 | 0.09 | 0.22 | 2.8 | 4.3 |
+| `execute` | Computing | 0.17 | 0.34 | 1.0 | 3.3 | 0.21 | 0.40 | 0.92 | 1.0 |
+| `publish` | Computing | 0.14 | 0.67 | 2.1 | 8.3 | 0.27 | 0.70 | 3.5 | 1.8 |
+| **`hold`** | **Waiting** | **9.5** | **12.3** | **17.0** | **89.7** | **9.3** | **21.7** | **21.1** | **18.0** |
+| `send` | Sending | 0.66 | 1.6 | 3.9 | 23.5 | 0.79 | 2.1 | 4.5 | 2.2 |
+| `receive` | Sending | 0.23 | 1.8 | 7.5 | 42.4 | 0.53 | 10.1 | 29.2 | 35.8 |
+| `write` | Computing | 0.02 | 0.06 | 1.5 | 43.2 | 0.05 | 3.2 | 3.0 | 9.6 |
+| **Total** | | **17.0** | **21.2** | **28.3** | **134.5** | **16.6** | **47.0** | **65.3** | **85.1** |
+
+### Half of the machines, 90% and the last
+
+| Step | Half | 90% | Last | Long tail |
+|---|---|---|---|---|
+| The switches of a change with a fan-out above 1,000, steady | 14.8 / 20.9 | 17.9 / 26.1 | 20.1 / 35.1 | 2.2 / 9.0 |
+| The same after the crash | 14.5 / 30.3 | 17.8 / 54.8 | 20.3 / 81.8 | 2.5 / 27.0 |
+
+The takeover, from the SIGKILL. The first three rows count the four surviving controllers, and the others the dead leader's agents.
+
+| Step | Half | 90% | Last | Last in runs 4; 6 |
+|---|---|---|---|---|
+| The leader is given up | 2.4 | 3.1 | 3.1 | 2.5; 6.4 |
+| A new one is known | 11.4 | 11.6 | 11.6 | 17.4; 31.8 |
+| Its first commit is known | 15.1 | 22.8 | 22.8 | 27.0; 36.5 |
+| The session has ended | 13.5 | 26.9 | 39.7 | 28.1; 28.8 |
+| The new master has the `Hello` | 17.0 | 29.8 | 43.9 | 34.1; 31.9 |
+| It has applied the `Acquire` | 50.2 | 63.9 | 73.7 | 54.8; 70.0 |
+| It has encoded the snapshot | 63.0 | 69.5 | 79.5 | 72.3; 86.6 |
+| The agent has verified it | 65.4 | 84.7 | 112.1 | 83.0; 98.3 |
+
+### Computing, sending, on disk or waiting
+
+| The fastest 90% of the steady changes spent | Time | Share | On what |
+|---|---|---|---|
+| Waiting | 9.8 | 59% | The pacer 9.3; the driver, earlier batches and the apply queue 0.5 |
+| Sending | 4.0 | 24% | The client 1.5, which includes its wait for the next send interval; three hops between controllers 1.2; the delta and the agent's wake-up 1.3 |
+| On disk | 2.2 | 13% | Two syncs in series 1.7; the write before them 0.5 |
+| Computing | 0.65 | 4% | Executing and publishing 0.5 |
+
+Of the machine's 32 cores, 11.2 ran user code, 7.4 the kernel and 2.0 its packet processing; 1.3 were idle with a disk write outstanding, 8.9 were idle, and 1.2 were stolen.
+
+### Why the last were last
+
+| The slowest 1%, by their longest phase | `hold` | `receive` | Other | Wide | In the fleet that had most |
+|---|---|---|---|---|---|
+| Steady, 142 changes: runs 2; 4; 6 | 96; 70; 45 | 41; 68; 92 | 5; 4; 5 | 23; 17; 13 | 61; 84; 99 |
+| After the crash, 100 changes | 22; 38; 72 | 69; 56; 15 | 9; 6; 13 | 8; 12; 9 | 95; 65; 58 |
+
+- **They waited for others.** On the quietest host, two thirds of the steady tail sat in the pacer.
+- **More work was not the reason.** At most 16% of them were wide.
+- **A stalled fleet process was the second reason.** `receive` is the time until an agent has read and verified a packet that the kernel has. The slowest changes gather in one fleet of four, and in the steady window `receive` leads more often in the two runs with more stolen time. These runs cannot tell a descheduled core from that fleet's garbage collection; the report now counts the latter.
+- **The fault alone does not explain its window's p99.** In run 2, 95 of the 100 slowest ended in one fleet, while the dead leader's agents are in all four. The takeover's longest step is the 33 ms from the `Hello` to the applied `Acquire`, although the new leader had committed by 15 to 23.
+
+### What follows
+
+The machines mostly waited, and a third of the cores were idle, so the coordination has to change: no hold unless a resource is scarce, no send interval in the client, one sync per commit, and a takeover that does not queue its agents. The phases that none of these touches (`append`, `commit`, `notify`, `send`, `receive`) sum to 2.5 for the typical change, which is more than the whole limit. They are wake-ups and packets on busy cores, and sending without a hold adds packets.
