@@ -1,0 +1,5 @@
+//go:build !faketime
+
+package precisetimer
+
+const isVirtualTime = false
