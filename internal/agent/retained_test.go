@@ -9,12 +9,15 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
@@ -23,6 +26,8 @@ import (
 
 // frameSource plays a master whose view has one network.
 type frameSource struct {
+	// isWide replaces every second entry by an IPv6 route.
+	isWide  bool
 	records map[uint64]entry.Record
 	version uint64
 }
@@ -34,8 +39,12 @@ func (f *frameSource) encodeChange() (frames []byte, summary entry.Summary) {
 	var encoder entry.Encoder
 	for index := range uint64(3) {
 		put := entry.MACLocation{MAC: entry.MAC(2<<40 + (f.version+index)%8), TunnelIP: entry.IP(f.version)}.Encode()
+		key := put.Key
+		if f.isWide && key%2 == 0 {
+			put = entry.IPv6Route{Destination: entry.IPv6Prefix{IP: entry.IPv6{Low: key}, Length: 128}, Network: 1, NextHop: entry.IPv6{High: f.version}}.Encode()
+		}
 		encoder.Put(testPartition, []entry.Entry{put})
-		f.records[put.Key] = entry.Record{Partition: testPartition, Entry: put}
+		f.records[key] = entry.Record{Partition: testPartition, Entry: put}
 	}
 	for _, record := range f.records {
 		summary.Add(entry.NewSeed("cluster").Summarize(record))
@@ -238,4 +247,26 @@ func TestRetainedInputOfALaterFeatureVersionIsIgnored(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, retainedFileName), append(marker, frames...), 0o600))
 		require.Equal(t, isLoaded, openTestTable(t, directory).input.GetFence().IsPinned(), "feature version %d", version)
 	}
+}
+
+func TestWideEntriesReachTheSwitchFromFramesAndFromTheRetainedFile(t *testing.T) {
+	source, directory := &frameSource{records: map[uint64]entry.Record{}, isWide: true}, t.TempDir()
+	requireTable := func(opened *table) {
+		opened.flush(false)
+		flows, err := opened.target.ListFlows()
+		require.NoError(t, err)
+		require.Equal(t, flow.FormatTable(pipeline.New().Compile(slices.Values(source.listRecords()))), flows)
+		require.Contains(t, strings.Join(flows, "\n"), "ipv6_dst=")
+	}
+	saving := openTestTable(t, directory)
+	require.NoError(t, receiveFrames(saving, source.encodeSnapshot()))
+	for deltaCount := range 12 {
+		for range deltaCount {
+			require.NoError(t, receiveFrames(saving, source.encodeDelta()))
+		}
+		requireTable(saving)
+		requireTable(openTestTable(t, directory))
+	}
+	saving.retainWholeInput()
+	requireTable(openTestTable(t, directory))
 }

@@ -13,6 +13,8 @@ type Operation uint8
 
 // The operations. The values are part of the wire format.
 const (
+	// operationWide precedes OperationPut or OperationDelete, in one byte, for wide entries. See wide_block.go.
+	operationWide Operation = 0
 	// OperationKeep unmarks all entries of the partition.
 	OperationKeep Operation = 1
 	// OperationReplace marks all entries of the partition stale. The block's
@@ -43,8 +45,7 @@ func (o Operation) getItemSize() int {
 }
 
 const (
-	// EncodedSize is the size of an entry in a block. Wider entries, such as
-	// IPv6 ones, will take a new Operation.
+	// EncodedSize is the size of an entry in a plain block.
 	EncodedSize = 16
 	keySize     = 8
 	// maxBlockCount keeps a chunk at about 16 KiB, the size of a TLS record.
@@ -123,8 +124,13 @@ func (e *Encoder) Replace(partition PartitionID, entries []Entry) {
 	e.Put(partition, entries)
 }
 
-// Put adds OperationPut blocks.
+// Put adds OperationPut blocks. The wide entries follow the others.
 func (e *Encoder) Put(partition PartitionID, entries []Entry) {
+	if slices.ContainsFunc(entries, Entry.IsWide) {
+		e.Put(partition, slices.DeleteFunc(slices.Clone(entries), Entry.IsWide))
+		e.addWideBlocks(OperationPut, partition, slices.DeleteFunc(slices.Clone(entries), func(current Entry) bool { return !current.IsWide() }))
+		return
+	}
 	for block := range slices.Chunk(entries, maxBlockCount) {
 		e.beginCountedBlock(OperationPut, partition, len(block), len(block)*EncodedSize)
 		for _, entry := range block {
@@ -134,7 +140,7 @@ func (e *Encoder) Put(partition PartitionID, entries []Entry) {
 	}
 }
 
-// Delete adds OperationDelete blocks.
+// Delete adds OperationDelete blocks for the keys of entries that are not wide.
 func (e *Encoder) Delete(partition PartitionID, keys []uint64) {
 	for block := range slices.Chunk(keys, maxBlockCount) {
 		e.beginCountedBlock(OperationDelete, partition, len(block), len(block)*keySize)
@@ -198,17 +204,30 @@ type Block struct {
 	Partition PartitionID
 	Count     int
 	// Size is the number of bytes that the block takes in its chunk.
-	Size    int
+	Size int
+	// IsWide says that all entries or keys of the block are wide.
+	IsWide  bool
 	payload []byte
 }
 
 // GetEntry returns an entry of an OperationPut block.
 func (b *Block) GetEntry(index int) Entry {
+	if b.IsWide {
+		return b.getWideEntry(index)
+	}
 	bytes := b.payload[index*EncodedSize:][:EncodedSize]
-	return Entry{binary.LittleEndian.Uint64(bytes), binary.LittleEndian.Uint64(bytes[keySize:])}
+	return Entry{Key: binary.LittleEndian.Uint64(bytes), Value: binary.LittleEndian.Uint64(bytes[keySize:])}
 }
 
-// GetKey returns a key of an OperationDelete block, or a fingerprint.
+// GetDeleted returns an entry with a key of an OperationDelete block, and no value.
+func (b *Block) GetDeleted(index int) Entry {
+	if b.IsWide {
+		return b.getWideEntry(index)
+	}
+	return Entry{Key: b.GetKey(index)}
+}
+
+// GetKey returns a key of an OperationDelete block that is not wide, or a fingerprint.
 func (b *Block) GetKey(index int) uint64 {
 	return binary.LittleEndian.Uint64(b.payload[index*keySize:])
 }
@@ -249,7 +268,7 @@ func (d *Decoder) DecodeBlock(chunk Chunk) (Block, Chunk, error) {
 	chunkSize := len(chunk)
 	header, size := binary.Uvarint(chunk)
 	block := Block{Operation: Operation(header & (1<<operationBits - 1)), Partition: PartitionID(header >> operationBits)}
-	if size <= 0 || block.Partition == 0 || block.Operation < OperationKeep {
+	if size <= 0 || block.Partition == 0 {
 		return Block{}, nil, fmt.Errorf("%w: header %#x", ErrMalformed, header)
 	}
 	chunk = chunk[size:]
@@ -263,6 +282,9 @@ func (d *Decoder) DecodeBlock(chunk Chunk) (Block, Chunk, error) {
 	}
 	chunk = chunk[size:]
 	block.Count, block.Size = int(count), chunkSize-len(chunk)
+	if block.Operation == operationWide {
+		return d.unpackWideBlock(block, chunk)
+	}
 	if block.Operation >= OperationPackedPut {
 		return d.unpackBlock(block, chunk)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 	"sync"
 )
 
@@ -58,7 +59,7 @@ func (c *compactor) encodePartition(blocks []Block, isPacked bool, encoder *Enco
 			case OperationPut:
 				c.changes = append(c.changes, keyedChange{block.GetEntry(index), position, false})
 			case OperationDelete:
-				c.changes = append(c.changes, keyedChange{Entry{Key: block.GetKey(index)}, position, true})
+				c.changes = append(c.changes, keyedChange{block.GetDeleted(index), position, true})
 			case OperationDeleteFingerprints:
 				fingerprints = append(fingerprints, block.GetKey(index))
 			}
@@ -68,11 +69,11 @@ func (c *compactor) encodePartition(blocks []Block, isPacked bool, encoder *Enco
 		if a.Key != b.Key {
 			return cmp.Compare(a.Key, b.Key)
 		}
-		return cmp.Compare(a.position, b.position)
+		return cmp.Or(a.CompareKey(b.Entry), cmp.Compare(a.position, b.position))
 	})
 	for index, change := range c.changes {
 		switch {
-		case index+1 < len(c.changes) && c.changes[index+1].Key == change.Key:
+		case index+1 < len(c.changes) && c.changes[index+1].HasEqualKey(change.Entry):
 		case change.isDeletion:
 			c.deletions = append(c.deletions, change.Entry)
 		default:
@@ -97,7 +98,8 @@ func (c *compactor) encodePartition(blocks []Block, isPacked bool, encoder *Enco
 // ascend strictly. With isPacked, each block takes the shorter of the two forms.
 func (c *compactor) encodeSorted(operation Operation, partition PartitionID, entries []Entry, isPacked bool, encoder *Encoder) {
 	hasValues := operation == OperationPut
-	for block := range slices.Chunk(entries, maxBlockCount) {
+	narrowCount := sort.Search(len(entries), func(index int) bool { return entries[index].IsWide() })
+	for block := range slices.Chunk(entries[:narrowCount], maxBlockCount) {
 		form := operation + OperationPackedPut - OperationPut
 		if isPacked {
 			c.payload = appendRuns(c.payload[:0], block, hasValues)
@@ -114,4 +116,5 @@ func (c *compactor) encodeSorted(operation Operation, partition PartitionID, ent
 		encoder.beginCountedBlock(form, partition, len(block), len(c.payload))
 		encoder.open = append(encoder.open, c.payload...)
 	}
+	encoder.addWideBlocks(operation, partition, entries[narrowCount:])
 }

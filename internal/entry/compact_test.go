@@ -52,7 +52,7 @@ func generateChunks(random *rand.Rand) (chunks []Chunk, distinctCount int) {
 		var keys []uint64
 		for range random.IntN(1 << random.IntN(12)) {
 			key := random.Uint64() & keyMask
-			entries, keys = append(entries, Entry{key, ^(random.Uint64() & valueMask)}), append(keys, key)
+			entries, keys = append(entries, Entry{Key: key, Value: ^(random.Uint64() & valueMask)}), append(keys, key)
 			distinct[Record{partition, Entry{Key: key}}] = true
 		}
 		switch random.IntN(8) {
@@ -109,7 +109,7 @@ func TestPackedEntriesTakeOnlyTheBitsThatVary(t *testing.T) {
 func TestTruncatedPackedBlocksAreMalformed(t *testing.T) {
 	var entries []Entry
 	for index := range uint64(300) {
-		entries = append(entries, Entry{1 + index*index, index * 7})
+		entries = append(entries, Entry{Key: 1 + index*index, Value: index * 7})
 	}
 	var encoder Encoder
 	encoder.Put(1, entries)
@@ -130,7 +130,11 @@ func requireBlocksOrError(t *testing.T, chunk Chunk) {
 			require.ErrorIs(t, err, ErrMalformed)
 			return
 		}
-		require.Len(t, block.payload, block.Count*block.Operation.getItemSize())
+		itemSize := block.Operation.getItemSize()
+		if block.IsWide {
+			itemSize = wideEncodedSize
+		}
+		require.Len(t, block.payload, block.Count*itemSize)
 		require.Equal(t, len(chunk)-len(remaining), block.Size)
 		chunk = remaining
 	}
@@ -141,7 +145,7 @@ func encodeExample() Chunk {
 	var encoder Encoder
 	encoder.DeleteFingerprints(1, []uint64{1 << 40, 77})
 	encoder.Delete(1, []uint64{1, 2, 3, 9})
-	encoder.Put(1, []Entry{{1<<60 | 1, 0x0100}, {1<<60 | 2, 0x0201}, {1<<60 | 5, 0x0300}, {2 << 60, 1 << 63}})
+	encoder.Put(1, []Entry{{Key: 1<<60 | 1, Value: 0x0100}, {Key: 1<<60 | 2, Value: 0x0201}, {Key: 1<<60 | 5, Value: 0x0300}, {Key: 2 << 60, Value: 1 << 63}})
 	return Compact(encoder.Finish(), true, nil)[0]
 }
 
@@ -163,5 +167,6 @@ func TestPackedFormatIsFixed(t *testing.T) {
 
 func FuzzDecodeBlock(f *testing.F) {
 	f.Add(encodeExample())
+	f.Add(encodeWideExample())
 	f.Fuzz(requireBlocksOrError)
 }

@@ -37,6 +37,10 @@ func NewSeed(clusterID string) Seed { return Seed(xxh3.HashString(clusterID)) }
 
 // Summarize returns the summary of one record.
 func (s Seed) Summarize(record Record) Summary {
+	if record.IsWide() {
+		hash := xxh3.Hash128Seed(record.appendWords(binary.LittleEndian.AppendUint64(make([]byte, 0, keySize+wideEncodedSize), uint64(record.Partition))), uint64(s))
+		return Summary{1, hash.Hi, hash.Lo}
+	}
 	var bytes [24]byte
 	binary.LittleEndian.PutUint64(bytes[0:], uint64(record.Partition))
 	binary.LittleEndian.PutUint64(bytes[8:], record.Key)
@@ -52,7 +56,13 @@ const FingerprintBits = 48
 // Fingerprint returns a short name for an entry, with its value, inside its
 // partition. It is several times faster than Summarize, and part of the wire format.
 func (s Seed) Fingerprint(e Entry) uint64 {
-	return MixBits(MixBits(uint64(s)^e.Key)^e.Value) >> (64 - FingerprintBits)
+	hash := MixBits(MixBits(uint64(s)^e.Key) ^ e.Value)
+	if e.IsWide() {
+		for _, word := range e.getWords() {
+			hash = MixBits(hash ^ word)
+		}
+	}
+	return hash >> (64 - FingerprintBits)
 }
 
 // MixBits is the finalizer of SplitMix64: a bijection in which each bit of the result depends on all bits of number.

@@ -1,5 +1,5 @@
 // Package entry defines the normalized form in which intent travels from
-// controllers to agents: 16-byte entries, grouped into partitions.
+// controllers to agents: 16-byte entries, and wide ones for IPv6, grouped into partitions.
 //
 // An entry contains everything that its flows need, and no two entries of one
 // view produce the same flow. It never contains an epoch, a version or anything
@@ -11,6 +11,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/netip"
+	"unique"
 )
 
 // Entry is one key and value of a partition. The top 4, 8 or 16 bits of Key
@@ -18,6 +19,8 @@ import (
 type Entry struct {
 	Key   uint64
 	Value uint64
+	// wide is zero unless the kind is wide. A handle compares by value, and lets a Record stay in four registers.
+	wide unique.Handle[wideOperands]
 }
 
 // Record is an entry together with its partition.
@@ -42,7 +45,9 @@ func (e Entry) Kind() Kind {
 func (e Entry) IsValid() bool {
 	switch kind := e.Kind(); {
 	case Kind(e.Key>>extendedKindShift) != kindEscape:
-		return kind != 0
+		return kind != 0 && !e.IsWide()
+	case e.IsWide():
+		return kind >= firstWideKind && kind < wideKindLimit || kind >= firstWideValueKind && kind < wideValueKindLimit
 	case kind == KindPipelineOptions:
 		return e.PipelineOptions()&^Version5Options == 0
 	default:
@@ -50,7 +55,7 @@ func (e Entry) IsValid() bool {
 	}
 }
 
-// KindCount is the number of known kinds.
+// KindCount is the number of kinds that views can have. It omits the wide kinds, which no view has yet.
 const KindCount = int(kindLimit-1) + int(kindEscape-firstExtendedKind) + int(escapedKindLimit-firstEscapedKind)
 
 // PartitionKind is the type of a partition.

@@ -40,10 +40,31 @@ type IPv6Neighbor struct {
 	Owner Owner
 }
 
+// Encode returns the entry.
+func (n IPv6Neighbor) Encode() Entry {
+	return newEscapedEntry(KindIPv6Neighbor, 0, uint64(n.Owner)<<ownerShift|uint64(n.MAC)).widen(wideOperands{key: n.IP})
+}
+
+// IPv6Neighbor decodes an entry of KindIPv6Neighbor.
+func (e Entry) IPv6Neighbor() IPv6Neighbor {
+	return IPv6Neighbor{e.wide.Value().key, MAC(e.Value & macMask), Owner(e.Value >> ownerShift)}
+}
+
 // IPv6Route, in PartitionRouter, is Route for an IPv6 prefix.
 type IPv6Route struct {
 	Destination IPv6Prefix
 	Connected   bool
 	Network     uint32
 	NextHop     IPv6
+}
+
+// Encode returns the entry.
+func (r IPv6Route) Encode() Entry {
+	return newEscapedEntry(KindIPv6Route, encodeBool(r.Connected)<<8|uint64(r.Destination.Length), uint64(r.Network)).widen(wideOperands{r.Destination.IP, r.NextHop})
+}
+
+// IPv6Route decodes an entry of KindIPv6Route.
+func (e Entry) IPv6Route() IPv6Route {
+	wide := e.wide.Value()
+	return IPv6Route{IPv6Prefix{wide.key, uint8(e.Key)}, e.Key>>8&1 == 1, uint32(e.Value), wide.value}
 }

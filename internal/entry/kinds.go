@@ -62,6 +62,15 @@ const (
 	escapedKindLimit Kind = 0x11
 )
 
+// The wide kinds are escaped too. Their keys include an IPv6 address, and from firstWideValueKind on so do their values.
+const (
+	KindIPv6Neighbor Kind = 0x80
+	KindIPv6Route    Kind = 0xc0
+
+	firstWideKind, wideKindLimit           Kind = 0x80, 0x81
+	firstWideValueKind, wideValueKindLimit Kind = 0xc0, 0xc1
+)
+
 // Ranges of the numbers that the state machine allocates. All start at 1.
 const (
 	MaxNetwork       = 1<<24 - 1 // A Geneve VNI.
@@ -83,11 +92,11 @@ const (
 )
 
 func newEntry(kind Kind, key, value uint64) Entry {
-	return Entry{uint64(kind)<<kindShift | key, value}
+	return Entry{Key: uint64(kind)<<kindShift | key, Value: value}
 }
 
 func newExtendedEntry(kind Kind, key, value uint64) Entry {
-	return Entry{uint64(kind)<<extendedKindShift | key, value}
+	return Entry{Key: uint64(kind)<<extendedKindShift | key, Value: value}
 }
 
 func newEscapedEntry(kind Kind, key, value uint64) Entry {

@@ -138,7 +138,7 @@ func (r *runReader) appendUnpacked(buffer []byte, count int, hasValues bool) []b
 			r.readColumn(values[1:length])
 		}
 		for index := range length {
-			last = Entry{last.Key + gaps[index] + 1, firstValue ^ values[index]}
+			last = Entry{Key: last.Key + gaps[index] + 1, Value: firstValue ^ values[index]}
 			buffer = binary.LittleEndian.AppendUint64(buffer, last.Key)
 			if hasValues {
 				buffer = binary.LittleEndian.AppendUint64(buffer, last.Value)

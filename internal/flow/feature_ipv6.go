@@ -1,6 +1,10 @@
 package flow
 
-import "github.com/nalora-cloud/holdfast/internal/entry"
+import (
+	"fmt"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
 
 var matchIPv6 = matchExact(FieldEthType, EthTypeIPv6)
 
@@ -22,6 +26,24 @@ var ipv6Feature = feature{
 			return Rule{TableRoutes, priorityRouteBase + uint16(rank),
 				appendWidePrefix([]Match{matchIPv6, matchExact(RegisterRouter, router)}, FieldDestinationIPv6, destination, uint8(rank>>1)),
 				[]Action{DecrementTTL{}, SetField{RegisterNetwork, network}, loadNextHop, Resubmit{TableNeighbors}}}
+		},
+	},
+	entries: map[entry.Kind]entryDeclaration{
+		entry.KindIPv6Neighbor: {
+			func(record entry.Record) flowList {
+				return flowList{NewIPv6Neighbor(record.Partition.Number(), record.IPv6Neighbor())}
+			},
+			func(record entry.Record, names Names) string {
+				return fmt.Sprintf("%s: %s is at %s", names.Network(record.Partition.Number()), record.IPv6Neighbor().IP, record.IPv6Neighbor().MAC)
+			},
+		},
+		entry.KindIPv6Route: {
+			func(record entry.Record) flowList {
+				return flowList{NewIPv6Route(record.Partition.Number(), record.IPv6Route())}
+			},
+			func(record entry.Record, names Names) string {
+				return fmt.Sprintf("a route sends %s to %s", record.IPv6Route().Destination, names.Network(record.IPv6Route().Network))
+			},
 		},
 	},
 }

@@ -17,10 +17,13 @@ type Backlog struct {
 	removed, added []entry.Record
 	// counts has the sum of the other changes, by partition, key and value. It holds no zero.
 	counts hashtable.Table[[3]uint64, int32]
+	// interner holds no reference, so that a Sweep empties it.
+	interner entry.Interner
 }
 
-func getRecordKey(record entry.Record) [3]uint64 {
-	return [3]uint64{uint64(record.Partition), record.Key, record.Value}
+func (b *Backlog) getRecordKey(record entry.Record) [3]uint64 {
+	storedKey, value := b.interner.Intern(record.Entry)
+	return [3]uint64{uint64(record.Partition), storedKey, value}
 }
 
 // Add does not retain change.
@@ -44,17 +47,17 @@ func (b *Backlog) countRecords(removed, added []entry.Record) {
 }
 
 func (b *Backlog) addCount(record entry.Record, difference int32) {
-	count, _ := b.counts.Insert(getRecordKey(record))
+	count, _ := b.counts.Insert(b.getRecordKey(record))
 	*count += difference
 	if *count == 0 {
-		b.counts.Delete(getRecordKey(record))
+		b.counts.Delete(b.getRecordKey(record))
 	}
 }
 
 // moveToCounts adds difference to the count of each of records that has one, and returns the others.
 func (b *Backlog) moveToCounts(records []entry.Record, difference int32) []entry.Record {
 	return slices.DeleteFunc(records, func(record entry.Record) bool {
-		_, isCounted := b.counts.Find(getRecordKey(record))
+		_, isCounted := b.counts.Find(b.getRecordKey(record))
 		if isCounted {
 			b.addCount(record, difference)
 		}
@@ -68,7 +71,7 @@ func (b *Backlog) GetDifference() (removed, added []entry.Record) {
 		b.removed, b.added = b.moveToCounts(b.removed, -1), b.moveToCounts(b.added, 1)
 	}
 	for key, count := range b.counts.All() {
-		record := entry.Record{Partition: entry.PartitionID(key[0]), Entry: entry.Entry{Key: key[1], Value: key[2]}}
+		record := entry.Record{Partition: entry.PartitionID(key[0]), Entry: b.interner.Resolve(key[1], key[2])}
 		if count < 0 {
 			b.removed = append(b.removed, record)
 		} else {
@@ -76,6 +79,7 @@ func (b *Backlog) GetDifference() (removed, added []entry.Record) {
 		}
 	}
 	b.counts.Clear()
+	b.interner.Sweep()
 	return b.removed, b.added
 }
 
@@ -83,4 +87,5 @@ func (b *Backlog) GetDifference() (removed, added []entry.Record) {
 func (b *Backlog) Reset() {
 	b.removed, b.added = b.removed[:0], b.added[:0]
 	b.counts.Clear()
+	b.interner.Sweep()
 }

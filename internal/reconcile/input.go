@@ -27,7 +27,7 @@ var (
 	ErrSequence = errors.New("frame out of sequence")
 )
 
-// key is an entry key or a partition ID.
+// key is an entry key, as an entry.Interner stores it, or a partition ID.
 type key = [1]uint64
 
 type entryTable = hashtable.Table[key, uint64]
@@ -66,6 +66,8 @@ type Input struct {
 	masterVersion uint64
 	// isContinuation means that the snapshot in progress marks no partition.
 	isContinuation bool
+	// interner has the operands of the wide entries of the partitions and of the stage.
+	interner entry.Interner
 }
 
 // Change is the net effect of a verified snapshot or delta. An entry whose
@@ -107,7 +109,7 @@ func (in *Input) Select(isSelected func(entry.PartitionID) bool) iter.Seq[entry.
 				continue
 			}
 			for entryKey, value := range p.entries.All() {
-				if !yield(entry.Record{Partition: entry.PartitionID(id[0]), Entry: entry.Entry{Key: entryKey[0], Value: value}}) {
+				if !yield(entry.Record{Partition: entry.PartitionID(id[0]), Entry: in.interner.Resolve(entryKey[0], value)}) {
 					return
 				}
 			}
@@ -122,7 +124,7 @@ func (in *Input) Encode() []entry.Chunk {
 	for id, p := range in.partitions.All() {
 		entries = entries[:0]
 		for entryKey, value := range p.entries.All() {
-			entries = append(entries, entry.Entry{Key: entryKey[0], Value: value})
+			entries = append(entries, in.interner.Resolve(entryKey[0], value))
 		}
 		encoder.Replace(entry.PartitionID(id[0]), entries)
 	}
@@ -139,6 +141,7 @@ func (in *Input) releaseStage() {
 	if in.stage != nil {
 		in.stage.release()
 		in.stage = nil
+		in.interner.Sweep()
 	}
 }
 
@@ -234,13 +237,13 @@ func (in *Input) stageBlock(block *entry.Block) (entryCount int, err error) {
 	case entry.OperationReplace:
 		in.replacePartition(staged, block.Count)
 	case entry.OperationPut:
-		entryCount, err = block.Count, staged.put(block)
+		entryCount, err = block.Count, staged.put(block, &in.interner)
 	case entry.OperationDelete:
 		entryCount = block.Count
-		staged.delete(block)
+		staged.delete(block, &in.interner)
 	case entry.OperationDeleteFingerprints:
 		entryCount, in.stage.needsContext = block.Count, true
-		staged.deleteFingerprints(in.fingerprintSeed, block)
+		staged.deleteFingerprints(in.fingerprintSeed, block, &in.interner)
 	}
 	if in.phase == phaseSnapshot {
 		staged.receivedSize += block.Size
@@ -336,7 +339,7 @@ func (in *Input) commitStage(fence vswitch.Fence, expected entry.Summary, commit
 		BaseVersion: in.fence.Version, IsSnapshot: in.phase == phaseSnapshot, IsFirst: !in.fence.IsPinned(), IsReplayable: !in.stage.needsContext,
 	}
 	for index := range staged {
-		staged[index].collectChange(in.seed, change)
+		staged[index].collectChange(in.seed, change, &in.interner)
 		summary.Add(staged[index].difference)
 	}
 	if summary != expected {
@@ -345,6 +348,7 @@ func (in *Input) commitStage(fence vswitch.Fence, expected entry.Summary, commit
 	for index := range staged {
 		in.applyPartition(&staged[index], change.Removed[staged[index].removedStart:staged[index].removedEnd])
 	}
+	in.interner.CountReferences(change.Removed, change.Added)
 	in.summary, in.fence, in.phase = summary, fence, phaseStreaming
 	commit(change)
 	in.releaseStage()
@@ -365,8 +369,9 @@ func (in *Input) applyPartition(staged *stagedPartition, removed []entry.Record)
 		return
 	}
 	for _, record := range removed {
-		if _, isReplaced := staged.puts.Find(key{record.Key}); !isReplaced {
-			p.entries.Delete(key{record.Key})
+		storedKey := key{in.interner.InternKey(record.Entry)}
+		if _, isReplaced := staged.puts.Find(storedKey); !isReplaced {
+			p.entries.Delete(storedKey)
 		}
 	}
 	if staged.puts.Len() == 0 {

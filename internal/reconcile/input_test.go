@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -187,4 +189,20 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("the input at %+v has summary %+v but claims %+v; error %v", input.GetFence(), summary, input.GetSummary(), err)
 		}
 	})
+}
+
+func TestInputKeepsOnlyTheWideOperandsOfItsEntries(t *testing.T) {
+	input, partition := &Input{}, entry.NewPartitionID(entry.PartitionRouter, 1)
+	for version := uint64(1); version < 20; version++ {
+		route := entry.IPv6Route{Destination: entry.IPv6Prefix{IP: entry.IPv6{High: version / 2}, Length: 64}, NextHop: entry.IPv6{Low: version}}.Encode()
+		summary, encoder := recordSet{{Partition: partition, Entry: route}: true}.summarize(), &entry.Encoder{}
+		if version%5 == 0 {
+			summary.Count++
+		}
+		encoder.Replace(partition, []entry.Entry{route})
+		input.Detach()
+		err := receiveAll(input, encodeSnapshot(version, version, encoder, summary), func(*Change) {})
+		require.Equal(t, version%5 == 0, err != nil)
+		require.Equal(t, 2, input.interner.Len())
+	}
 }

@@ -41,7 +41,7 @@ func (in *Input) FillHello(hello *protocol.Hello) {
 			add(uint64(staged.id), p.digestLow+staged.difference.DigestLow)
 			if staged.getCount() >= minResumedCount {
 				var lastKey uint64
-				for held := range staged.listEntries {
+				for held := range staged.listEntries(&in.interner) {
 					lastKey = max(lastKey, held.Key)
 				}
 				hello.ResumedPartitions, hello.LastKeys = append(hello.ResumedPartitions, uint64(staged.id)), append(hello.LastKeys, lastKey)
@@ -63,7 +63,7 @@ func (in *Input) Detach() {
 	for index := range s.partitions {
 		staged := &s.partitions[index]
 		change.Removed, change.Added = change.Removed[:0], change.Added[:0]
-		staged.collectChange(in.seed, change)
+		staged.collectChange(in.seed, change, &in.interner)
 		stagedCount += 1 + staged.puts.Len() + staged.deletes.Len()
 	}
 	s.partitions = slices.DeleteFunc(s.partitions, func(staged stagedPartition) bool {

@@ -22,7 +22,7 @@ func (in *Input) AnswerSketchRequest(request *protocol.SketchRequest) *protocol.
 			staged = &stagedPartition{current: p.entries}
 		}
 		fingerprints = fingerprints[:0]
-		for held := range staged.listEntries {
+		for held := range staged.listEntries(&in.interner) {
 			fingerprints = append(fingerprints, in.fingerprintSeed.Fingerprint(held))
 		}
 		differenceCount := sketch.NewEstimator(fingerprints).EstimateDifference(sketch.Estimator(requested.Estimator))

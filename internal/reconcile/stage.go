@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"fmt"
+	"iter"
 	"math/bits"
 	"slices"
 	"sync"
@@ -28,7 +29,7 @@ const prefetchDistance = 8
 // prefetchEntry prepares the lookup of block's entry or key at position, if it has one.
 func prefetchEntry(entries *entryTable, block *entry.Block, position int) {
 	switch {
-	case position >= block.Count:
+	case position >= block.Count || block.IsWide:
 	case block.Operation == entry.OperationPut:
 		entries.Prefetch(key{block.GetEntry(position).Key})
 	case block.Operation == entry.OperationDelete:
@@ -106,7 +107,7 @@ func (p *stagedPartition) mark(expectedCount int) {
 	}
 }
 
-func (p *stagedPartition) put(block *entry.Block) error {
+func (p *stagedPartition) put(block *entry.Block, interner *entry.Interner) error {
 	p.missingCount = max(0, p.missingCount-block.Count)
 	if !p.marked {
 		// In a delta, nearly every entry differs.
@@ -119,7 +120,8 @@ func (p *stagedPartition) put(block *entry.Block) error {
 			return fmt.Errorf("%w: entry of unknown kind %d", entry.ErrMalformed, received.Kind())
 		}
 		p.lastKey, p.isUnsorted = received.Key, p.isUnsorted || received.Key < p.lastKey
-		entryKey := key{received.Key}
+		storedKey, value := interner.Intern(received)
+		entryKey := key{storedKey}
 		slot, found := p.current.Find(entryKey)
 		if found && p.marked {
 			p.unmarked[slot/64] |= 1 << (slot % 64)
@@ -127,8 +129,8 @@ func (p *stagedPartition) put(block *entry.Block) error {
 		if p.deletes.Len() > 0 {
 			p.deletes.Delete(entryKey)
 		}
-		if !found || p.getValue(slot) != received.Value {
-			p.puts.Put(entryKey, received.Value)
+		if !found || p.getValue(slot) != value {
+			p.puts.Put(entryKey, value)
 		} else if p.puts.Len() > 0 {
 			p.puts.Delete(entryKey)
 		}
@@ -141,13 +143,13 @@ func (p *stagedPartition) getValue(slot int) uint64 {
 	return value
 }
 
-func (p *stagedPartition) delete(block *entry.Block) {
+func (p *stagedPartition) delete(block *entry.Block, interner *entry.Interner) {
 	if !p.marked {
 		p.deletes.Reserve(p.deletes.Len() + block.Count)
 	}
 	for index := range block.Count {
 		prefetchEntry(&p.current, block, index+prefetchDistance)
-		p.deleteKey(key{block.GetKey(index)})
+		p.deleteKey(key{interner.InternKey(block.GetDeleted(index))})
 	}
 }
 
@@ -162,16 +164,16 @@ func (p *stagedPartition) deleteKey(entryKey key) {
 	}
 }
 
-func (p *stagedPartition) deleteFingerprints(seed entry.Seed, block *entry.Block) {
+func (p *stagedPartition) deleteFingerprints(seed entry.Seed, block *entry.Block, interner *entry.Interner) {
 	var fingerprints hashtable.Table[key, struct{}]
 	fingerprints.Reserve(4 * block.Count) // Most lookups miss, which is fast in a sparse table.
 	for index := range block.Count {
 		fingerprints.Insert(key{block.GetKey(index)})
 	}
 	stale := make([]key, 0, block.Count)
-	for held := range p.listEntries {
+	for held := range p.listEntries(interner) {
 		if _, isStale := fingerprints.Find(key{seed.Fingerprint(held)}); isStale {
-			stale = append(stale, key{held.Key})
+			stale = append(stale, key{interner.InternKey(held)})
 		}
 	}
 	for _, entryKey := range stale {
@@ -184,7 +186,11 @@ func (p *stagedPartition) isMarked(slot int) bool {
 }
 
 // listEntries iterates over the partition's content with the staged changes.
-func (p *stagedPartition) listEntries(yield func(entry.Entry) bool) {
+func (p *stagedPartition) listEntries(interner *entry.Interner) iter.Seq[entry.Entry] {
+	return func(yield func(entry.Entry) bool) { p.visitEntries(interner, yield) }
+}
+
+func (p *stagedPartition) visitEntries(interner *entry.Interner, yield func(entry.Entry) bool) {
 	for slot := range p.current.SlotCount() {
 		entryKey, value := p.current.GetSlot(slot)
 		if entryKey == (key{}) || p.isMarked(slot) {
@@ -193,23 +199,23 @@ func (p *stagedPartition) listEntries(yield func(entry.Entry) bool) {
 		if p.puts.Len()+p.deletes.Len() > 0 && (p.puts.GetPointer(entryKey) != nil || p.deletes.GetPointer(entryKey) != nil) {
 			continue
 		}
-		if !yield(entry.Entry{Key: entryKey[0], Value: value}) {
+		if !yield(interner.Resolve(entryKey[0], value)) {
 			return
 		}
 	}
 	for entryKey, value := range p.puts.All() {
-		if !yield(entry.Entry{Key: entryKey[0], Value: value}) {
+		if !yield(interner.Resolve(entryKey[0], value)) {
 			return
 		}
 	}
 }
 
 // collectChange appends the partition's net change to change, and sets p.difference.
-func (p *stagedPartition) collectChange(seed entry.Seed, change *Change) {
+func (p *stagedPartition) collectChange(seed entry.Seed, change *Change, interner *entry.Interner) {
 	p.removedStart, p.difference = len(change.Removed), entry.Summary{}
 	defer func() { p.removedEnd = len(change.Removed) }()
 	remove := func(entryKey key, value uint64) {
-		record := entry.Record{Partition: p.id, Entry: entry.Entry{Key: entryKey[0], Value: value}}
+		record := entry.Record{Partition: p.id, Entry: interner.Resolve(entryKey[0], value)}
 		change.Removed = append(change.Removed, record)
 		p.difference.Subtract(seed.Summarize(record))
 	}
@@ -233,7 +239,7 @@ func (p *stagedPartition) collectChange(seed entry.Seed, change *Change) {
 		if previous, found := p.current.Get(entryKey); found {
 			remove(entryKey, previous)
 		}
-		record := entry.Record{Partition: p.id, Entry: entry.Entry{Key: entryKey[0], Value: value}}
+		record := entry.Record{Partition: p.id, Entry: interner.Resolve(entryKey[0], value)}
 		change.Added = append(change.Added, record)
 		p.difference.Add(seed.Summarize(record))
 	}

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -79,7 +78,7 @@ func (v *Computer) ComputePartitions(hypervisor string) [][]entry.Record {
 func (c *computation) readPartition(partition entry.PartitionID) []entry.Record {
 	c.records = c.records[:0]
 	c.addPartition(partition)
-	slices.SortFunc(c.records, func(a, b entry.Record) int { return cmp.Compare(a.Key, b.Key) })
+	sortRecords(c.records)
 	return slices.Clone(slices.Compact(c.records))
 }
 

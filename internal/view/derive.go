@@ -68,7 +68,7 @@ func compareRecords(a, b entry.Record) int {
 	if a.Partition != b.Partition {
 		return cmp.Compare(a.Partition, b.Partition)
 	}
-	return cmp.Compare(a.Key, b.Key)
+	return a.CompareKey(b.Entry)
 }
 
 // cancelEqualEnds drops the common prefix and suffix of removed[removedStart:]

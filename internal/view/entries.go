@@ -4,9 +4,9 @@ import "github.com/nalora-cloud/holdfast/internal/entry"
 
 // entryBuffers is the scratch space of one goroutine that changes entries.
 type entryBuffers struct {
-	puts    []entry.Entry
-	deletes []uint64
-	encoder entry.Encoder
+	puts, wideDeletes []entry.Entry
+	deletes           []uint64
+	encoder           entry.Encoder
 }
 
 // entryEffect is the net change of one partition's entries.
@@ -34,35 +34,36 @@ func (s *Store) applyEntryChange(change *entryChange) {
 }
 
 // mergeEntries changes one partition, and adds the blocks of the effect to
-// buffers.encoder. Beside the partition it writes only its shard of s.duplicates.
+// buffers.encoder. Beside the partition it writes only its shard of s.duplicates and s.interners.
 func (s *Store) mergeEntries(change *entryChange, buffers *entryBuffers) (effect entryEffect) {
 	p := s.partitions.get(change.partition)
 	wasEmpty := p.entries.Len() == 0
 	if wasEmpty {
 		s.entries.Reserve(&p.entries, len(change.added))
 	}
-	buffers.puts, buffers.deletes = buffers.puts[:0], buffers.deletes[:0]
+	buffers.puts, buffers.deletes, buffers.wideDeletes = buffers.puts[:0], buffers.deletes[:0], buffers.wideDeletes[:0]
 	for removed, added := change.removed, change.added; len(removed)+len(added) > 0; {
 		// The records of a large change are beyond those that prefetchEntryChange covers.
 		if len(added) > lookahead {
 			s.entries.PrefetchKey(p.entries, added[lookahead].Key)
 		}
 		var changed entry.Record
-		if len(added) == 0 || len(removed) > 0 && removed[0].Key < added[0].Key {
+		if len(added) == 0 || len(removed) > 0 && removed[0].CompareKey(added[0].Entry) < 0 {
 			changed = removed[0]
 		} else {
 			changed = added[0]
 		}
 		countDifference := 0
-		for ; len(removed) > 0 && removed[0].Key == changed.Key; removed = removed[1:] {
+		for ; len(removed) > 0 && removed[0].HasEqualKey(changed.Entry); removed = removed[1:] {
 			countDifference--
 		}
-		for ; len(added) > 0 && added[0].Key == changed.Key; added = added[1:] {
+		for ; len(added) > 0 && added[0].HasEqualKey(changed.Entry); added = added[1:] {
 			countDifference++
 		}
 		s.applyContributions(p, changed, countDifference, &effect.difference, buffers)
 	}
-	if len(buffers.puts)+len(buffers.deletes) == 0 {
+	s.interners[getShard(change.id)].Sweep()
+	if len(buffers.puts)+len(buffers.deletes)+len(buffers.wideDeletes) == 0 {
 		return effect
 	}
 	effect.isChanged, effect.previousDigest = true, p.digestLow
@@ -75,6 +76,7 @@ func (s *Store) mergeEntries(change *entryChange, buffers *entryBuffers) (effect
 		buffers.encoder.Replace(p.getID(), buffers.puts)
 	default:
 		buffers.encoder.Delete(p.getID(), buffers.deletes)
+		buffers.encoder.DeleteWide(p.getID(), buffers.wideDeletes)
 		buffers.encoder.Put(p.getID(), buffers.puts)
 	}
 	return effect
@@ -84,9 +86,11 @@ func (s *Store) mergeEntries(change *entryChange, buffers *entryBuffers) (effect
 // changed.Key, and gives any that remain changed.Value. It adds the effect on p's
 // entries to difference, and to buffers.puts or buffers.deletes.
 func (s *Store) applyContributions(p *partition, changed entry.Record, countDifference int, difference *entry.Summary, buffers *entryBuffers) {
-	value, wasPresent := s.entries.Insert(&p.entries, changed.Key)
+	interner := &s.interners[getShard(changed.Partition)]
+	storedKey, storedValue := interner.Intern(changed.Entry)
+	value, wasPresent := s.entries.Insert(&p.entries, storedKey)
 	duplicates := &s.duplicates[getShard(changed.Partition)]
-	duplicateKey, previousCount := [2]uint64{uint64(changed.Partition), changed.Key}, 0
+	duplicateKey, previousCount := [2]uint64{uint64(changed.Partition), storedKey}, 0
 	if wasPresent {
 		duplicateCount, _ := duplicates.Get(duplicateKey)
 		previousCount = 1 + duplicateCount
@@ -97,17 +101,23 @@ func (s *Store) applyContributions(p *partition, changed entry.Record, countDiff
 	} else if previousCount > 1 {
 		duplicates.Delete(duplicateKey)
 	}
-	if wasPresent && count > 0 && *value == changed.Value {
+	if wasPresent && count > 0 && *value == storedValue {
 		return
 	}
 	if wasPresent {
-		difference.Subtract(s.seed.Summarize(entry.Record{Partition: changed.Partition, Entry: entry.Entry{Key: changed.Key, Value: *value}}))
+		difference.Subtract(s.seed.Summarize(entry.Record{Partition: changed.Partition, Entry: interner.Resolve(storedKey, *value)}))
+		interner.Release(storedKey, *value)
 	}
 	if count > 0 {
-		*value, buffers.puts = changed.Value, append(buffers.puts, changed.Entry)
+		*value, buffers.puts = storedValue, append(buffers.puts, changed.Entry)
 		difference.Add(s.seed.Summarize(changed))
+		interner.Retain(storedKey, storedValue)
+		return
+	}
+	s.entries.Delete(&p.entries, storedKey)
+	if changed.IsWide() {
+		buffers.wideDeletes = append(buffers.wideDeletes, changed.Entry)
 	} else {
-		s.entries.Delete(&p.entries, changed.Key)
 		buffers.deletes = append(buffers.deletes, changed.Key)
 	}
 }

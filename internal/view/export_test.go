@@ -11,3 +11,11 @@ func (s *Store) SetMaxHistorySize(size int) { s.history.maxSize = size }
 
 // GetHistorySize returns the number of bytes in the history.
 func (s *Store) GetHistorySize() int { return s.history.size }
+
+// CountInterned returns the number of wide keys and values in the store.
+func (s *Store) CountInterned() (count int) {
+	for shard := range s.interners {
+		count += s.interners[shard].Len()
+	}
+	return count
+}

@@ -26,15 +26,19 @@ type testLog struct {
 	random *rand.Rand
 	// updates[v-1] leads to version v.
 	updates  []*view.Update
-	networks [networkCount]map[uint64]uint64
+	networks [networkCount]map[int]entry.Entry
 	isInView [networkCount]bool
+	// hasWideEntries makes two of three entries wide.
+	hasWideEntries bool
 }
 
-func newTestLog(seed uint64) *testLog {
-	l := &testLog{random: rand.New(rand.NewPCG(seed, 0))}
+func newTestLog(seed uint64) *testLog { return newMixedTestLog(seed, false) }
+
+func newMixedTestLog(seed uint64, hasWideEntries bool) *testLog {
+	l := &testLog{random: rand.New(rand.NewPCG(seed, 0)), hasWideEntries: hasWideEntries}
 	l.updates = append(l.updates, &view.Update{AddedRoots: []view.Root{{Hypervisor: testHypervisor, Partition: testRoot}}})
 	for network := range networkCount {
-		l.networks[network] = map[uint64]uint64{}
+		l.networks[network] = map[int]entry.Entry{}
 		l.changeEntries(network, 2<<network)
 		l.toggleDependency(network)
 	}
@@ -45,19 +49,34 @@ func getNetworkID(network int) entry.PartitionID {
 	return entry.NewPartitionID(entry.PartitionNetwork, uint32(network+1))
 }
 
+func (l *testLog) encodeEntry(ip int, value uint64) entry.Entry {
+	// Keys differ in only one half of the address, and routes only in their next hops, many of which are equal.
+	address := entry.IPv6{High: 0x20010db8<<32 | uint64(ip&1), Low: uint64(ip / 6)}
+	switch {
+	case l.hasWideEntries && ip%3 == 1:
+		return entry.IPv6Neighbor{IP: address, MAC: entry.MAC(value)}.Encode()
+	case l.hasWideEntries && ip%3 == 2:
+		return entry.IPv6Route{Destination: entry.IPv6Prefix{IP: address, Length: 128}, NextHop: entry.IPv6{High: value & 1, Low: value >> 44}}.Encode()
+	}
+	return entry.Neighbor{IP: entry.IP(ip), MAC: entry.MAC(value)}.Encode()
+}
+
 // changeEntries adds, modifies or removes count entries of network.
 func (l *testLog) changeEntries(network, count int) {
 	update, entries := &view.Update{}, l.networks[network]
 	for _, ip := range slices.Sorted(slices.Values(l.random.Perm(3 << network)[:count])) {
-		changed := entry.Neighbor{IP: entry.IP(ip), MAC: entry.MAC(l.random.Uint64() >> 16)}.Encode()
-		previous, isPresent := entries[changed.Key]
+		changed := l.encodeEntry(ip, l.random.Uint64()>>16)
+		previous, isPresent := entries[ip]
 		if isPresent {
-			update.Removed = append(update.Removed, entry.Record{Partition: getNetworkID(network), Entry: entry.Entry{Key: changed.Key, Value: previous}})
-			delete(entries, changed.Key)
+			update.Removed = append(update.Removed, entry.Record{Partition: getNetworkID(network), Entry: previous})
+			delete(entries, ip)
 		}
 		if !isPresent || l.random.IntN(2) == 0 {
-			update.Added, entries[changed.Key] = append(update.Added, entry.Record{Partition: getNetworkID(network), Entry: changed}), changed.Value
+			update.Added, entries[ip] = append(update.Added, entry.Record{Partition: getNetworkID(network), Entry: changed}), changed
 		}
+	}
+	for _, records := range [][]entry.Record{update.Removed, update.Added} {
+		slices.SortFunc(records, func(a, b entry.Record) int { return a.CompareKey(b.Entry) })
 	}
 	l.updates = append(l.updates, update)
 }
@@ -123,10 +142,10 @@ func requireExactChange(t *testing.T, store *view.Store, before []entry.Record, 
 
 func TestSnapshotsThatAreCutAtAnyFrameResumeOnAnyController(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			log, input := newTestLog(seed), &reconcile.Input{}
+			log, input := newMixedTestLog(seed, seed >= 12), &reconcile.Input{}
 			random := log.random
 			stores := []*view.Store{log.newStore(1), log.newStore(log.getVersion()), log.newStore(log.getVersion())}
 			var cost transferCost

@@ -22,6 +22,8 @@ type Store struct {
 	// duplicates has the number of contributions to a partition's key beyond the first, unless that is 0.
 	// It is indexed by getShard.
 	duplicates [shardCount]hashtable.Table[[2]uint64, int]
+	// interners, indexed by getShard too, has the operands of the wide entries.
+	interners [shardCount]entry.Interner
 	// images caches the content of large partitions until they change.
 	images map[partitionIndex]*image
 	roots  map[string]partitionIndex
@@ -174,7 +176,7 @@ func (s *Store) collectEntries(p *partition) []entry.Entry {
 	s.puts = s.puts[:0]
 	for _, slot := range s.entries.GetSlots(p.entries) {
 		if slot.Key != 0 {
-			s.puts = append(s.puts, entry.Entry(slot))
+			s.puts = append(s.puts, s.interners[getShard(p.getID())].Resolve(slot.Key, slot.Value))
 		}
 	}
 	return s.puts

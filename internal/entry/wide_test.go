@@ -1,0 +1,97 @@
+package entry
+
+import (
+	"encoding/hex"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var maxIPv6 = IPv6{1<<64 - 1, 1<<64 - 1}
+
+func TestEscapedAndWideEntriesRoundTrip(t *testing.T) {
+	checkRoundTrip(t, KindPipelineOptions, Entry.PipelineOptions, Version5Options)
+	checkRoundTrip(t, KindIPv6Neighbor, Entry.IPv6Neighbor, IPv6Neighbor{}, IPv6Neighbor{maxIPv6, macMask, MaxOwner})
+	checkRoundTrip(t, KindIPv6Route, Entry.IPv6Route, IPv6Route{}, IPv6Route{IPv6Prefix{maxIPv6, 128}, true, MaxNetwork, IPv6{1, 2}})
+}
+
+func TestEntriesOfALaterReleaseAreInvalid(t *testing.T) {
+	for name, invalid := range map[string]Entry{
+		"option":                    (Version5Options | 1<<63).Encode(),
+		"escaped kind":              newEscapedEntry(escapedKindLimit, 0, 0),
+		"escape of a short kind":    newEscapedEntry(KindNeighbor, 0, 0),
+		"wide kind":                 newEscapedEntry(wideKindLimit, 0, 0).widen(wideOperands{}),
+		"wide kind without address": newEscapedEntry(KindIPv6Neighbor, 0, 0),
+	} {
+		require.False(t, invalid.IsValid(), name)
+	}
+}
+
+func TestEachWordOfAWideEntryChangesItsDigestAndFingerprint(t *testing.T) {
+	summaries, fingerprints := map[Summary]bool{}, map[uint64]bool{}
+	original := IPv6Route{}.Encode()
+	for position := range len(wideWords{}) {
+		words := original.getWords()
+		words[position]++
+		changed := words.newEntry()
+		summaries[Seed(1).Summarize(Record{1, changed})], fingerprints[Seed(1).Fingerprint(changed)] = true, true
+		require.Equal(t, position >= wideKeyWordCount, changed.HasEqualKey(original))
+		require.Equal(t, position < wideKeyWordCount, changed.CompareKey(original) > 0)
+	}
+	require.Len(t, summaries, len(wideWords{}))
+	require.Len(t, fingerprints, len(wideWords{}))
+}
+
+func encodeWideExample() Chunk {
+	var encoder Encoder
+	encoder.DeleteWide(1, []Entry{IPv6Neighbor{IP: IPv6{1, 2}, MAC: 3}.Encode()})
+	encoder.Put(1, []Entry{IPv6Neighbor{IP: IPv6{1, 4}, MAC: 5}.Encode(), IPv6Route{NextHop: IPv6{6, 7}}.Encode()})
+	return encoder.Finish()[0]
+}
+
+// Agents and controllers of different releases must agree on these bytes.
+func TestWideFormatIsFixed(t *testing.T) {
+	require.Equal(t, "08010480808080808080c0ff01000100020008020380808080808080c0ff01808080808080802001010101040401050503000603000707", hex.EncodeToString(encodeWideExample()))
+}
+
+func TestDamagedWideBlocksDecodeOrFail(t *testing.T) {
+	random, example := rand.New(rand.NewPCG(1, 1)), encodeWideExample()
+	for length := range example {
+		requireBlocksOrError(t, example[:length])
+	}
+	for range 20_000 {
+		chunk := slices.Clone(example)
+		chunk[random.IntN(len(chunk))] = byte(random.Uint32())
+		requireBlocksOrError(t, chunk)
+	}
+}
+
+func TestSortedIPv6NeighborsTakeOnlyTheBitsThatVary(t *testing.T) {
+	const entryCount = 10_000
+	var entries []Entry
+	for index := range uint64(entryCount) {
+		entries = append(entries, IPv6Neighbor{IP: IPv6{0x20010db8 << 32, index}, MAC: MAC(0xfa163e<<24 | MixBits(index)>>40), Owner: Owner(MixBits(index))}.Encode())
+	}
+	var encoder Encoder
+	encoder.Replace(1, entries)
+	require.Less(t, encoder.GetSize(), 7*entryCount, "40 bits are random")
+}
+
+func TestInternerKeepsOnlyWhatIsReferenced(t *testing.T) {
+	var interner Interner
+	first, second := IPv6Route{Network: 1, NextHop: maxIPv6}.Encode(), IPv6Route{Connected: true, Network: 1, NextHop: maxIPv6}.Encode()
+	interner.Intern(IPv6Neighbor{}.Encode())
+	interner.Intern(first)
+	interner.CountReferences(nil, []Record{{1, first}, {2, first}, {1, second}})
+	key, value := interner.Intern(first)
+	interner.CountReferences([]Record{{2, first}, {1, second}}, nil)
+	interner.Sweep()
+	require.Equal(t, 2, interner.Len())
+	require.Equal(t, second, interner.Resolve(interner.Intern(second)))
+	require.Equal(t, first, interner.Resolve(key, value))
+	interner.Release(key, value)
+	interner.Sweep()
+	require.Zero(t, interner)
+}
