@@ -3,7 +3,7 @@ package intent
 import holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 
 // tableSet is a bit set of tableID.
-type tableSet uint32
+type tableSet uint64
 
 var _ = tableSet(1 << (tableLimit - 1)) // Every table has a bit.
 

@@ -39,6 +39,7 @@ func (l *keyList) add(table tableID, key []byte) {
 func (l *keyList) addOldIndexKeys(current *operation) {
 	if current.Old != nil {
 		current.Old.listIndexKeys(l, current.New, current.retained)
+		l.addLinkKeys(current.Old)
 	}
 }
 

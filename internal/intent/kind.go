@@ -46,6 +46,8 @@ type descriptor struct {
 	// references has the indexes that find the resources of this kind from their targets.
 	// With tenancyInherited, the first is that of the target which selects the tenant.
 	references []referenceIndex
+	// links has the references to kinds that are no targets.
+	links []*link
 	// hasVersionedEntries says that the derived entries depend on the feature version.
 	hasVersionedEntries bool
 
@@ -129,7 +131,9 @@ type kindRegistry struct {
 	names          []string
 	// referenceTables is indexed by the kind of the target and then by that of the referrer.
 	referenceTables [kindLimit][kindLimit][]tableID
-	indexesByTable  [tableLimit]referenceIndex
+	// incomingLinks is indexed by the kind that the links name.
+	incomingLinks  [kindLimit][]incomingLink
+	indexesByTable [tableLimit]referenceIndex
 }
 
 func newKindRegistry(descriptors ...*descriptor) kindRegistry {
@@ -140,6 +144,9 @@ func newKindRegistry(descriptors ...*descriptor) kindRegistry {
 		registry.resourceTables |= 1 << declared.table
 		if declared.numberTable != 0 {
 			registry.numberTables = append(registry.numberTables, declared.numberTable)
+		}
+		for _, outgoing := range declared.links {
+			registry.incomingLinks[outgoing.target] = append(registry.incomingLinks[outgoing.target], incomingLink{outgoing, declared.kind})
 		}
 		for _, index := range declared.references {
 			registry.isTarget[index.target], registry.indexesByTable[index.table] = true, index

@@ -8,8 +8,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// The port of a floating IP is no target: a port changes too often to be resolved ahead of
-// execution. The port instead has a copy of its floating IPs, and derives their entries.
+// The port has a copy of its floating IPs, and derives their entries.
 var floatingIPKind = descriptor{
 	kind: KindFloatingIP, name: "floating_ip", featureVersion: FeatureVersion3,
 	table: tableFloatingIPs, tenancy: tenancyInherited,
@@ -26,7 +25,15 @@ var floatingIPKind = descriptor{
 	scanFilterTargets: func(resource Resource, yield func(Kind, uint32) bool) {
 		yield(KindNetwork, resource.(*FloatingIP).Network)
 	},
-	hooks: hooks{phaseEndState: (*transaction).updateFloatingPorts},
+	links: []*link{{
+		field: "port", target: KindPort, table: tablePortFloatingIPs,
+		getTargetID: func(referrer Resource) string { return referrer.(*FloatingIP).Port },
+		encodeValue: func(referrer Resource, value *encoder) {
+			referrer.(*FloatingIP).Translation.visitFields(fieldVisitor{encoder: value})
+		},
+		mayHaveLinks: func(old Resource) bool { return len(old.(*Port).Translations) > 0 },
+		updateTarget: (*transaction).copyTranslations,
+	}},
 }
 
 // FloatingIP is the resolved form of a floating IP. Its PortIP is 0 for the port's first IP.
@@ -84,17 +91,10 @@ func (f *FloatingIP) export(s *Snapshot) *holdfastv1.Resource {
 	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_FloatingIp{FloatingIp: floating}}
 }
 
-func newPortFloatingKey(portID, floatingID string) []byte {
-	return []byte(portID + "\x00" + floatingID)
-}
-
 func (f *FloatingIP) listIndexKeys(keys *keyList, _ Resource, _ retainedKeys) {
 	keys.add(tableNetworkFloatingIPs, newNameKey(f.Network, f.ID))
 	keys.add(tableMACs, newMACKey(f.Network, entry.GetFloatingMAC(f.IP)))
 	keys.add(tableIPs, newPairKey(f.Network, uint32(f.IP)))
-	if f.Port != "" {
-		keys.add(tablePortFloatingIPs, newPortFloatingKey(f.Port, f.ID))
-	}
 }
 
 func (f *FloatingIP) addToIndexes(t *transaction, current *operation) *Error {
@@ -114,43 +114,16 @@ func (f *FloatingIP) addToIndexes(t *transaction, current *operation) *Error {
 		return err
 	}
 	t.putKey(tableNetworkFloatingIPs, newNameKey(f.Network, f.ID), nil)
-	if f.Port != "" {
-		f.Translation.visitFields(fieldVisitor{encoder: t.value.reset()})
-		t.putKey(tablePortFloatingIPs, newPortFloatingKey(f.Port, f.ID), t.value.buffer)
-	}
 	cidr, _ := network.findCIDR(f.IP)
 	return cmp.Or(checkHostIP(path, f.IP, cidr), network.checkNextHop(path, f.IP))
 }
 
-func (t *transaction) updateFloatingPorts(current *operation) *Error {
-	for _, form := range [...]Resource{current.Old, current.New} {
-		if floating, exists := form.(*FloatingIP); exists && floating.Port != "" {
-			if err := t.copyTranslations(floating.Port, current); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// keepTranslations is the phaseEndState hook of a port.
-func (t *transaction) keepTranslations(current *operation) *Error {
-	if old, exists := current.Old.(*Port); exists && len(old.Translations) > 0 {
-		return t.copyTranslations(old.ID, current)
-	}
-	return nil
-}
-
 // copyTranslations checks a port against its floating IPs of the end state, and stores those in it.
 // An error names a field of cause, which is an operation on the port or on one of them.
-func (t *transaction) copyTranslations(portID string, cause *operation) *Error {
-	name := resourceName{KindPort, portID}
-	form, isChanged := t.findNewForm(name)
-	if !isChanged {
-		form = t.FindResource(KindPort, portID)
-	}
-	port, exists := form.(*Port)
-	if exists && !isChanged {
+func (t *transaction) copyTranslations(target Resource, cause *operation) *Error {
+	port := target.(*Port)
+	name := resourceName{KindPort, port.ID}
+	if _, isChanged := t.findNewForm(name); !isChanged {
 		// The port keeps its version, and no index key depends on its translations.
 		t.lastIndexes[name], t.changes = ^len(t.changes), append(t.changes, Change{Old: new(*port), New: port})
 		if err := t.chargeWork(2 * countWork(port)); err != nil {
@@ -158,43 +131,33 @@ func (t *transaction) copyTranslations(portID string, cause *operation) *Error {
 		}
 	}
 	var translations []Translation
-	for key, value := range t.tables[tablePortFloatingIPs].AscendPrefix(newPortFloatingKey(portID, "")) {
+	for id, value := range t.scanLinks(tablePortFloatingIPs, port.ID) {
 		var added Translation
 		added.visitFields(fieldVisitor{decoder: &decoder{remaining: value}})
-		id := string(key[len(portID)+1:])
-		if !exists && cause.kind == KindPort {
-			return newReferenceConflict(portID, resourceName{KindFloatingIP, id})
+		if err := t.checkTranslation(port, &added, translations); err != nil {
+			return attributeLinkError(err, resourceName{KindFloatingIP, id}, cause)
 		}
-		err := t.checkTranslation(portID, port, &added, translations)
-		if err != nil && cause.resourceName != (resourceName{KindFloatingIP, id}) {
-			return newConflict("id", cause.id, "conflicts with floating_ip %q: %v", id, err)
-		}
-		err = cmp.Or(err, t.chargeWork(referrerWork))
-		if err != nil {
+		if err := t.chargeWork(referrerWork); err != nil {
 			return err
 		}
 		translations = append(translations, added)
 	}
-	if exists {
-		port.Translations = translations
-		t.storeResource(port)
-	}
+	port.Translations = translations
+	t.storeResource(port)
 	return nil
 }
 
-// checkTranslation also replaces a PortIP of 0. port is nil if it does not exist.
-func (t *transaction) checkTranslation(portID string, port *Port, added *Translation, others []Translation) *Error {
+// checkTranslation also replaces a PortIP of 0.
+func (t *transaction) checkTranslation(port *Port, added *Translation, others []Translation) *Error {
 	switch {
-	case port == nil:
-		return newConflict("port", portID, "the port does not exist")
 	case len(port.IPs) == 0:
-		return newConflict("port", portID, "the port has no IP")
+		return newConflict("port", port.ID, "the port has no IP")
 	case len(others) == 0 && t.FindNetwork(port.Network).Provider != nil:
-		return newConflict("port", portID, "the port is in a provider network")
+		return newConflict("port", port.ID, "the port is in a provider network")
 	}
 	added.PortIP = cmp.Or(added.PortIP, port.IPs[0])
 	if !slices.Contains(port.IPs, added.PortIP) {
-		return newConflict("port_ip", added.PortIP, "is not an IP of port %q", portID)
+		return newConflict("port_ip", added.PortIP, "is not an IP of port %q", port.ID)
 	}
 	for _, other := range others {
 		if other.PortIP == added.PortIP {

@@ -364,9 +364,6 @@ func (t *transaction) claimPortAddresses(port *Port, network *Network, current *
 }
 
 func (t *transaction) checkPortInEndState(current *operation) *Error {
-	if err := t.keepTranslations(current); err != nil {
-		return err
-	}
 	return t.markViolation(t.checkSharedAddresses(current))
 }
 

@@ -51,6 +51,9 @@ func TestKindsShareNoTable(t *testing.T) {
 		for _, index := range declared.references {
 			tables = append(tables, index.table)
 		}
+		for _, outgoing := range declared.links {
+			tables = append(tables, outgoing.table)
+		}
 	}
 	for index, table := range tables {
 		require.True(t, table > 0 && table < storedTableLimit, "table %d is not stored", table)

@@ -157,7 +157,7 @@ func (s *Snapshot) scanCandidates(selected selection, kind Kind, firstID string,
 	// pageSize*N/R through the table. The index is the faster one up to this R.
 	maxIndexedCount := int(math.Sqrt(float64(pageSize * s.CountResources(kind))))
 	var ids []string
-	for id := range s.scanReferrers(target.GetKind(), target.GetMetadata().Number, kind) {
+	for id := range s.ScanReferrers(target.GetKind(), target.GetMetadata().Number, kind) {
 		ids = append(ids, id)
 		if len(ids) > maxIndexedCount {
 			return s.scanResourcesFrom(kind, firstID)

@@ -40,7 +40,7 @@ func (p *Provider) export() *holdfastv1.Provider {
 func (t *transaction) claimProvider(network *Network, oldForm Resource) *Error {
 	if old, exists := oldForm.(*Network); exists && (old.Provider == nil) != (network.Provider == nil) {
 		for _, referrer := range kinds.referrers {
-			for id := range t.scanReferrers(KindNetwork, network.Number, referrer.kind) {
+			for id := range t.ScanReferrers(KindNetwork, network.Number, referrer.kind) {
 				return newConflict("provider", network.Provider.export().GetPhysicalNetwork(), "cannot be added or removed while %s %q refers to the network", referrer.kind, id)
 			}
 		}

@@ -41,7 +41,7 @@ func (s *Snapshot) convertProviderPorts() map[string]*Port {
 	t, oldForms := &transaction{Snapshot: s}, map[string]*Port{}
 	for _, networkID := range s.tables[tableProviders].Ascend(nil) {
 		network := s.FindResource(KindNetwork, string(networkID)).(*Network)
-		ports := listReferrers[*Port](s, KindPort, s.scanReferrers(KindNetwork, network.Number, KindPort))
+		ports := listReferrers[*Port](s, KindPort, s.ScanReferrers(KindNetwork, network.Number, KindPort))
 		for _, port := range ports {
 			oldForms[port.ID] = new(*port)
 			port.IsInProvider = true

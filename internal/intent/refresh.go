@@ -20,7 +20,7 @@ func (t *transaction) refreshAfterTenantChange(current *operation) *Error {
 // refreshReferrers validates and rewrites the resources of kind that refer to target and that
 // the request does not name. An error is reported for changedField and value of target.
 func (t *transaction) refreshReferrers(target Resource, kind Kind, changedField, value string) *Error {
-	for _, id := range slices.Collect(t.scanReferrers(target.GetKind(), target.GetMetadata().Number, kind)) {
+	for _, id := range slices.Collect(t.ScanReferrers(target.GetKind(), target.GetMetadata().Number, kind)) {
 		if err := t.chargeWork(1); err != nil {
 			return err
 		}

@@ -203,7 +203,7 @@ func (t *transaction) checkFormerTenant(network, old *Network) *Error {
 	if !t.isGuarding || !network.IsShared || old == nil || old.Tenant == network.Tenant {
 		return nil
 	}
-	for id := range t.scanReferrers(KindNetwork, network.Number, KindPort) {
+	for id := range t.ScanReferrers(KindNetwork, network.Number, KindPort) {
 		if port := t.FindResource(KindPort, id).(*Port); port.Tenant == old.Tenant {
 			if err := t.checkForeignIPs(port, &Port{}, network); err != nil {
 				return newError(err.Code, "tenant", t.GetTenantName(network.Tenant), "conflicts with port %q: %v", id, err)

@@ -135,19 +135,6 @@ func (s *Snapshot) GetIPOwner(network uint32, ip entry.IP) (kind Kind, id string
 	return s.GetMACOwner(network, d.readMAC())
 }
 
-// ScanMACLocations iterates over the bound ports of network. It leaves Tag 0.
-func (s *Snapshot) ScanMACLocations(network uint32) iter.Seq[entry.MACLocation] {
-	return func(yield func(entry.MACLocation) bool) {
-		for key, value := range s.tables[tableMACs].AscendPrefix(newScopeKey(network)) {
-			address, owner := decoder{remaining: key[scopeLength:]}, decoder{remaining: value}
-			location := entry.MACLocation{MAC: address.readMAC(), TunnelIP: owner.readIP()}
-			if location.TunnelIP != 0 && !yield(location) {
-				return
-			}
-		}
-	}
-}
-
 // ScanNeighbors iterates over the IPs of the ports and router interfaces of network.
 func (s *Snapshot) ScanNeighbors(network uint32) iter.Seq[entry.Neighbor] {
 	return func(yield func(entry.Neighbor) bool) {
@@ -160,23 +147,9 @@ func (s *Snapshot) ScanNeighbors(network uint32) iter.Seq[entry.Neighbor] {
 	}
 }
 
-// ScanMemberIPs iterates over the IPs of the ports of group, each with its port's IsInProvider. Ports of different networks can have the same IP.
-func (s *Snapshot) ScanMemberIPs(group uint32) iter.Seq2[entry.IP, bool] {
-	return func(yield func(entry.IP, bool) bool) {
-		for key, value := range s.tables[tableMembers].AscendPrefix(newScopeKey(group)) {
-			isInProvider := s.tables[tableProviders].Len() > 0 && s.FindResource(KindPort, getIDFromKey(key, nil)).(*Port).IsInProvider
-			for d := (decoder{remaining: value}); len(d.remaining) > 0; {
-				if !yield(d.readIP(), isInProvider) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // ListLocalPorts returns the ports that are bound to the hypervisor with that number, or migrate to it.
 func (s *Snapshot) ListLocalPorts(hypervisor uint32) []*Port {
-	return listReferrers[*Port](s, KindPort, s.scanReferrers(KindHypervisor, hypervisor, KindPort))
+	return listReferrers[*Port](s, KindPort, s.ScanReferrers(KindHypervisor, hypervisor, KindPort))
 }
 
 // ListRules returns the rules of group.
@@ -205,9 +178,9 @@ func (s *Snapshot) scanIDs(table tableID, scope uint32) iter.Seq[string] {
 	}
 }
 
-// scanReferrers iterates over the IDs of the resources of referrerKind that
+// ScanReferrers iterates over the IDs of the resources of referrerKind that
 // refer to the target with number. An ID occurs once for each reference.
-func (s *Snapshot) scanReferrers(targetKind Kind, number uint32, referrerKind Kind) iter.Seq[string] {
+func (s *Snapshot) ScanReferrers(targetKind Kind, number uint32, referrerKind Kind) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, table := range kinds.referenceTables[targetKind][referrerKind] {
 			for id := range s.scanIDs(table, number) {

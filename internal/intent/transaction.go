@@ -19,7 +19,7 @@ const maxReusedUndoBytes = 8 << 20
 //  3. Put the targets: the resources of the kinds that others refer to.
 //  4. Resolve again the unnamed resources that copied a value which changed.
 //  5. Put the other resources.
-//  6. Check the quotas and the effect on the views, and update the usage.
+//  6. Check the links, the quotas and the effect on the views, and update the usage.
 //
 // Only steps 2 and 4 scan the indexes. A request that writes no target has
 // neither, so its step 1 leaves the keys that step 5 would put back.
@@ -105,6 +105,9 @@ func (t *transaction) execute() *Error {
 	); err != nil {
 		return err
 	}
+	if err := t.checkLinkTenants(); err != nil {
+		return err
+	}
 	if err := t.accountChanges(); err != nil {
 		return err
 	}
@@ -172,6 +175,9 @@ func (t *transaction) runAfterTargets(current *operation) *Error {
 }
 
 func (t *transaction) runInEndState(current *operation) *Error {
+	if err := t.checkLinks(current); err != nil {
+		return err
+	}
 	return t.runHook(phaseEndState, current)
 }
 
@@ -247,7 +253,7 @@ func (t *transaction) checkUnreferenced(current *operation) *Error {
 		return nil
 	}
 	for _, referrer := range kinds.referrers {
-		for id := range t.scanReferrers(current.kind, current.Old.GetMetadata().Number, referrer.kind) {
+		for id := range t.ScanReferrers(current.kind, current.Old.GetMetadata().Number, referrer.kind) {
 			return newReferenceConflict(current.id, resourceName{referrer.kind, id})
 		}
 	}
@@ -298,6 +304,7 @@ func (t *transaction) storeChange(current *operation) *Error {
 	if err := change.New.addToIndexes(t, current); err != nil {
 		return err
 	}
+	t.putLinkKeys(change.New)
 	t.storeResource(change.New)
 	t.changes = append(t.changes, change)
 	return nil

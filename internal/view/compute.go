@@ -42,17 +42,14 @@ func (v *Computer) ComputePartitions(hypervisor string) [][]entry.Record {
 	c := computation{
 		derivation: derivation{featureVersion: snapshot.GetFeatureVersion()},
 		snapshot:   snapshot,
-		hypervisor: registered.(*intent.Hypervisor),
 		partitions: map[entry.PartitionID]bool{},
-		routers:    map[uint32]*intent.Router{},
 		rules:      map[uint32][]*intent.SecurityRule{},
-		ports:      snapshot.ListLocalPorts(registered.GetMetadata().Number),
 	}
 	c.selectPartition(entry.PartitionLocalPorts, registered.GetMetadata().Number)
 	if c.hasIsolation() {
 		c.partitions[entry.TunnelPeersPartition] = true
 	}
-	for _, port := range c.ports {
+	for _, port := range snapshot.ListLocalPorts(registered.GetMetadata().Number) {
 		c.selectRoutingDomain(port.Network)
 		c.selectPartition(entry.PartitionServices, port.Network)
 		for _, translation := range port.Translations {
@@ -62,35 +59,57 @@ func (v *Computer) ComputePartitions(hypervisor string) [][]entry.Record {
 			c.selectGroup(group.Number)
 		}
 	}
+	selected := slices.Sorted(maps.Keys(c.partitions))
+	missing := slices.DeleteFunc(slices.Clone(selected), func(partition entry.PartitionID) bool {
+		_, found := v.partitions.Load(partition)
+		return found
+	})
+	for partition, records := range c.derivePartitions(missing) {
+		v.partitions.Store(partition, records)
+	}
 	var parts [][]entry.Record
-	for _, partition := range slices.Sorted(maps.Keys(c.partitions)) {
-		records, found := v.partitions.Load(partition)
-		if !found {
-			records = c.readPartition(partition)
-			v.partitions.Store(partition, records)
-		}
+	for _, partition := range selected {
+		records, _ := v.partitions.Load(partition)
 		parts = append(parts, records.([]entry.Record))
 	}
 	return parts
 }
 
-// readPartition returns the entries of partition, sorted by key and without duplicates.
-func (c *computation) readPartition(partition entry.PartitionID) []entry.Record {
-	c.records = c.records[:0]
-	c.addPartition(partition)
-	sortRecords(c.records)
-	return slices.Clone(slices.Compact(c.records))
+// derivePartitions returns the entries of each of partitions, sorted by key and without duplicates.
+// It derives each resource that contributes to them once, and drops its other entries.
+func (c *computation) derivePartitions(partitions []entry.PartitionID) map[entry.PartitionID][]entry.Record {
+	derived, contributors := make(map[entry.PartitionID][]entry.Record, len(partitions)), contributorSet{}
+	for _, partition := range partitions {
+		derived[partition] = nil
+		c.addContributors(contributors, partition)
+	}
+	for name := range contributors {
+		c.derivation = derivation{records: c.records[:0], dependencies: c.dependencies[:0], featureVersion: c.featureVersion}
+		c.addResource(c.snapshot.FindResource(name.kind, name.id))
+		for _, record := range c.records {
+			if records, isSelected := derived[record.Partition]; isSelected {
+				derived[record.Partition] = append(records, record)
+			}
+		}
+	}
+	if _, isSelected := derived[entry.TunnelPeersPartition]; isSelected {
+		for _, prefix := range coverIPs(slices.Collect(c.snapshot.ScanTunnelIPs())) {
+			derived[entry.TunnelPeersPartition] = append(derived[entry.TunnelPeersPartition], entry.Record{Partition: entry.TunnelPeersPartition, Entry: entry.TunnelPeers{Prefix: prefix}.Encode()})
+		}
+	}
+	for partition, records := range derived {
+		sortRecords(records)
+		derived[partition] = slices.Clone(slices.Compact(records))
+	}
+	return derived
 }
 
 // computation selects the partitions of one view and then reads their entries.
 type computation struct {
 	derivation
 	snapshot   *intent.Snapshot
-	hypervisor *intent.Hypervisor
 	partitions map[entry.PartitionID]bool
-	routers    map[uint32]*intent.Router
 	rules      map[uint32][]*intent.SecurityRule
-	ports      []*intent.Port
 }
 
 func (c *computation) selectPartition(kind entry.PartitionKind, number uint32) (isNew bool) {
@@ -104,7 +123,6 @@ func (c *computation) selectRoutingDomain(network uint32) {
 		return
 	}
 	if router, found := c.snapshot.FindResource(intent.KindRouter, c.snapshot.GetRouterIDByNetwork(network)).(*intent.Router); found {
-		c.routers[router.Number] = router
 		c.selectPartition(entry.PartitionRouter, router.Number)
 		for _, attachment := range router.Interfaces {
 			c.selectPartition(entry.PartitionNetwork, attachment.Network)
@@ -124,55 +142,43 @@ func (c *computation) selectGroup(group uint32) {
 	}
 }
 
-func (c *computation) addPartition(partition entry.PartitionID) {
-	switch number := partition.Number(); partition.Kind() {
-	case entry.PartitionTunnelPeers:
-		for _, prefix := range coverIPs(slices.Collect(c.snapshot.ScanTunnelIPs())) {
-			c.addEntry(partition, entry.TunnelPeers{Prefix: prefix}.Encode())
+type resourceName struct {
+	kind intent.Kind
+	id   string
+}
+
+type contributorSet map[resourceName]bool
+
+// addContributors adds the resources that can have entries in partition.
+func (c *computation) addContributors(contributors contributorSet, partition entry.PartitionID) {
+	number := partition.Number()
+	addOwner := func(kind intent.Kind) { contributors[resourceName{kind, c.snapshot.GetID(kind, number)}] = true }
+	addReferrers := func(target intent.Kind, referrerKinds ...intent.Kind) {
+		for _, kind := range referrerKinds {
+			for id := range c.snapshot.ScanReferrers(target, number, kind) {
+				contributors[resourceName{kind, id}] = true
+			}
 		}
+	}
+	switch partition.Kind() {
 	case entry.PartitionLocalPorts:
-		c.addHypervisor(c.hypervisor)
-		for _, port := range c.ports {
-			c.addLocalPortEntries(partition, port, port.GetSlot(number))
-		}
+		addOwner(intent.KindHypervisor)
+		addReferrers(intent.KindHypervisor, intent.KindPort)
 	case entry.PartitionServices:
-		if network := c.snapshot.FindNetwork(number); network.HasServices() {
-			c.addServiceEntries(network)
-		}
+		addOwner(intent.KindNetwork)
 	case entry.PartitionNetwork:
-		network := c.snapshot.FindNetwork(number)
-		for location := range c.snapshot.ScanMACLocations(number) {
-			location.Tag = network.Tag
-			c.addEntry(partition, location.Encode())
-		}
-		for neighbor := range c.snapshot.ScanNeighbors(number) {
-			kind, id := c.snapshot.GetMACOwner(number, neighbor.MAC)
-			if kind == intent.KindPort && c.hasIsolation() {
-				port := c.snapshot.FindResource(kind, id).(*intent.Port)
-				neighbor.Owner, neighbor.ForeignTenant, neighbor.Role = c.computeOwner(port), c.getForeignTenant(port), getNeighborRole(port)
-			}
-			if kind != intent.KindFloatingIP {
-				c.addEntry(partition, neighbor.Encode())
-			} else if floating := c.snapshot.FindResource(kind, id).(*intent.FloatingIP); floating.Port != "" {
-				c.addFloatingOwner(floating.Translation, c.snapshot.FindResource(intent.KindPort, floating.Port).(*intent.Port))
-			}
-		}
-		for _, port := range c.snapshot.ListExtendedPorts(number) {
-			c.addExtendedEntries(port)
+		addReferrers(intent.KindNetwork, intent.KindPort, intent.KindRouter)
+		for id := range c.snapshot.ScanReferrers(intent.KindNetwork, number, intent.KindFloatingIP) {
+			contributors[resourceName{intent.KindPort, c.snapshot.FindResource(intent.KindFloatingIP, id).(*intent.FloatingIP).Port}] = true
 		}
 	case entry.PartitionRouter:
-		c.addRouterEntries(c.routers[number])
+		addOwner(intent.KindRouter)
 	case entry.PartitionRules:
 		for _, rule := range c.rules[number] {
-			c.addRuleEntries(rule)
+			contributors[resourceName{intent.KindSecurityRule, rule.ID}] = true
 		}
 	case entry.PartitionSources, entry.PartitionDestinations:
-		id := c.snapshot.GetID(intent.KindSecurityGroup, number)
-		if group, found := c.snapshot.FindResource(intent.KindSecurityGroup, id).(*intent.SecurityGroup); found {
-			c.addEntry(partition, entry.Conjunction{Tenant: group.Tenant, GroupIndex: group.Index}.Encode())
-			for ip, isInProvider := range c.snapshot.ScanMemberIPs(number) {
-				c.addEntry(partition, entry.Member{IP: ip, Tenant: group.Tenant, GroupIndex: group.Index, HasVersion4Flows: c.hasVersion4Flows(), IsInProvider: isInProvider}.Encode())
-			}
-		}
+		addOwner(intent.KindSecurityGroup)
+		addReferrers(intent.KindSecurityGroup, intent.KindPort)
 	}
 }

@@ -66,7 +66,7 @@ func mergeRecords(runs [][]entry.Record) []entry.Record {
 	for len(runs) > 0 {
 		first := 0
 		for index := 1; index < len(runs); index++ {
-			if a, b := &runs[index][0], &runs[first][0]; a.Partition < b.Partition || a.Partition == b.Partition && a.CompareKey(b.Entry) < 0 {
+			if a, b := &runs[index][0], &runs[first][0]; a.Partition < b.Partition || a.Partition == b.Partition && (a.Key < b.Key || a.Key == b.Key && a.CompareKey(b.Entry) < 0) {
 				first = index
 			}
 		}

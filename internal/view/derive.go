@@ -68,6 +68,9 @@ func compareRecords(a, b entry.Record) int {
 	if a.Partition != b.Partition {
 		return cmp.Compare(a.Partition, b.Partition)
 	}
+	if a.Key != b.Key {
+		return cmp.Compare(a.Key, b.Key) // CompareKey is not inlined.
+	}
 	return a.CompareKey(b.Entry)
 }
 
@@ -175,12 +178,6 @@ func (c *derivation) addRouter(router *intent.Router) {
 		c.addDependency(entry.NewPartitionID(entry.PartitionAttachment, attachment.Network), partition)
 		c.addDependency(partition, network)
 	}
-	c.addRouterEntries(router)
-}
-
-// addRouterEntries adds the entries of the router's own partition.
-func (c *derivation) addRouterEntries(router *intent.Router) {
-	partition := entry.NewPartitionID(entry.PartitionRouter, router.Number)
 	for _, attachment := range router.Interfaces {
 		c.addEntry(partition, entry.RouterInterface{Network: attachment.Network, MAC: attachment.MAC}.Encode())
 	}
