@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"path/filepath"
 
@@ -58,22 +57,19 @@ calls in progress and exits.`,
 			config.Logger, config.AuditLogger, config.OnStarted = logger, logger, notifyReady
 			config.GetDroppedLogCount = logWriter.GetDroppedCount
 			fallbackFile := logbuffer.NewLazyFile(filepath.Join(config.DataDirectory, auditFallbackName), auditFallbackBytes)
-			auditWriter, fallbackSink := logWriter, io.Writer(fallbackFile)
+			var file *logbuffer.File
 			if auditFile != "" {
-				file, err := logbuffer.OpenFile(auditFile, int64(auditMebibytes)<<20)
-				if err != nil {
+				if file, err = logbuffer.OpenFile(auditFile, int64(auditMebibytes)<<20); err != nil {
 					return fmt.Errorf("open --audit-log: %w", err)
 				}
-				auditWriter = logbuffer.NewWriter(file)
-				defer auditWriter.Close()
-				fallbackSink = logbuffer.FailoverSink{Sink: fallbackFile, Fallback: logWriter} // Both files can be on one full disk.
-				config.AuditLogger = slog.New(slog.NewJSONHandler(auditWriter, nil))
-				config.GetDroppedLogCount = func() uint64 { return logWriter.GetDroppedCount() + auditWriter.GetDroppedCount() }
 			}
-			auditWriter.SetFallback(logbuffer.NewWriter(fallbackSink))
-			config.FlushAuditLog = func(awaitsSlowSyncs bool) {
-				fallbackFile.SetAwaitsSlowSyncs(awaitsSlowSyncs)
-				auditWriter.Flush()
+			auditLog := logbuffer.NewAuditLog(file, fallbackFile, logWriter)
+			config.AuditLog = auditLog
+			if file != nil {
+				defer auditLog.FlushAndSync(true)
+				config.AuditLogger = slog.New(slog.NewJSONHandler(auditLog, nil))
+				config.GetDroppedLogCount = func() uint64 { return logWriter.GetDroppedCount() + auditLog.GetDroppedCount() }
+				defer auditLog.Close()
 			}
 			if getEmbedding(command.Context()) == nil {
 				tuneControllerProcess(command.Context())

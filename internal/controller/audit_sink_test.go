@@ -123,7 +123,7 @@ func TestSlowAuditDiskDelaysNoAnswer(t *testing.T) {
 
 func TestAcknowledgedWriteIsAuditedAfterAPowerCut(t *testing.T) {
 	clustertest.RunInParallel(t)
-	f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+	f := startFixtureInMemory(t, cluster.Options{FeatureVersion: 4, VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
 	controller := f.Controllers[0]
 	controller.Kill()
 	auditFile := filepath.Join(controller.DataDirectory, "audit.log") // The power cut affects only this directory.
@@ -169,7 +169,7 @@ func (f *fixture) requireAuditRecord(controller *cluster.Controller, requestID s
 
 func TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteSlowSyncs(t *testing.T) {
 	clustertest.RunInParallel(t)
-	f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+	f := startFixtureInMemory(t, cluster.Options{FeatureVersion: 4, VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
 	controller := f.Controllers[0]
 	for range 3 {
 		f.restartWithAuditLog(controller)
@@ -194,7 +194,7 @@ func TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteSlowSyncs(t *testing.T) 
 func TestAcknowledgedWriteIsAuditedAfterAPowerCutDespiteAStalledDisk(t *testing.T) {
 	knownbug.ExpectFailure(t, "the acknowledged write has no audit record", func(t *testing.T) {
 		clustertest.RunInParallel(t)
-		f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+		f := startFixtureInMemory(t, cluster.Options{FeatureVersion: 4, VoterCount: 1, NonVoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
 		stalled := f.Controllers[1]
 		for range 3 { // The sync completes if the machine stalls before the power cut.
 			f.restartWithAuditLog(stalled)

@@ -50,9 +50,7 @@ type Config struct {
 
 	// Logger and AuditLogger must not block: see package logbuffer.
 	Logger, AuditLogger *slog.Logger
-	// FlushAuditLog returns once the records of AuditLogger have left the process, or its sink has stalled.
-	// It waits for a slow disk only if awaitsSlowSyncs is set.
-	FlushAuditLog func(awaitsSlowSyncs bool)
+	AuditLog            AuditLog
 	// GetDroppedLogCount returns the number of records that those loggers have dropped.
 	GetDroppedLogCount func() uint64
 	// OnStarted is called once the listeners are open and the disk is loaded.

@@ -54,6 +54,7 @@ type controller struct {
 	denials               denialLog
 	reports               reportSender
 
+	audit auditState
 	// settingsChanged wakes followMembers.
 	settingsChanged chan struct{}
 	// caughtUp is set once the replica has been current, and so knows the revocations.
@@ -83,6 +84,7 @@ func runOnce(ctx context.Context, config Config) error {
 	c.settingsChanged = make(chan struct{}, 1)
 	c.denials.handler = config.AuditLogger.Handler()
 	defer c.denials.endInterval(ctx)
+	c.initializeAudit()
 	c.metrics = monitor.NewMetrics(c.collectMetrics)
 	egressScheduler := egress.NewScheduler()
 	isAssembled := make(chan struct{})
@@ -192,6 +194,10 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleCluster) })
 	tasks.Go(func() { runPeriodically(running, denialInterval, c.denials.endInterval) })
+	tasks.Go(func() {
+		runPeriodically(running, auditSyncInterval, c.syncAuditTrail)
+		c.syncAuditTrail(running)
+	})
 	c.logger.Info("controller started", "name", c.config.Name, "api_address", sockets.api.Addr().String())
 	c.config.OnStarted()
 

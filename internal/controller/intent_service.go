@@ -64,9 +64,9 @@ func (s intentService) commitTransaction(ctx context.Context, request *holdfastv
 // audited and then passed to finish. Apply and ApplyStream share it.
 func (s intentService) prepareTransaction(ctx context.Context, request *holdfastv1.ApplyRequest, schemaVersion uint32, charge commit.Charge, finish func(uint64, error)) (*commit.Transaction, error) {
 	var requestID, operations string
-	started := time.Now()
+	started, isAuditedByLog := time.Now(), s.machine.GetSettings().FeatureVersion >= intent.FeatureVersion5
 	transaction, err := s.writes.PrepareTransaction(ctx, request, charge, func(version uint64, err error) {
-		if _, isThrottled := errors.AsType[*commit.ThrottleError](err); !isThrottled {
+		if _, isThrottled := errors.AsType[*commit.ThrottleError](err); !isThrottled && (err != nil || !isAuditedByLog) {
 			s.queueAuditRecord(ctx, "Apply", err, slog.String("request_id", requestID), slog.Uint64("version", version), slog.String("operations", operations))
 		}
 		if err == nil {
@@ -76,6 +76,11 @@ func (s intentService) prepareTransaction(ctx context.Context, request *holdfast
 	})
 	if err == nil {
 		requestID, operations = request.RequestId, describeOperations(request.Operations)
+		if isAuditedByLog {
+			audit := s.newAudit(ctx)
+			audit.Operations = operations
+			transaction.SetAudit(audit)
+		}
 		err = transaction.SetErasureCheck(s.writes.NewErasureCheck(request, schemaVersion))
 	}
 	return transaction, err

@@ -111,6 +111,8 @@ type Command struct {
 	ExpiresAtMs int64 `protobuf:"varint,7,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// Feature version 4. If set, the transaction fails if a put would erase a field of a later schema version.
 	SchemaVersion uint32 `protobuf:"varint,20,opt,name=schema_version,json=schemaVersion,proto3" json:"schema_version,omitempty"`
+	// Feature version 5. It has no effect on the intent.
+	Audit         *Audit `protobuf:"bytes,8,opt,name=audit,proto3" json:"audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +220,13 @@ func (x *Command) GetSchemaVersion() uint32 {
 	return 0
 }
 
+func (x *Command) GetAudit() *Audit {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -254,6 +263,111 @@ func (*Command_UploadSlice) isCommand_Kind() {}
 
 func (*Command_CommitUpload) isCommand_Kind() {}
 
+// What the audit record of a command needs, if the command succeeds.
+type Audit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The controller that was called. Its audit log has synced its records up to the log index synced_index.
+	Controller  string `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
+	SyncedIndex uint64 `protobuf:"varint,2,opt,name=synced_index,json=syncedIndex,proto3" json:"synced_index,omitempty"`
+	Address     string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// A summary of a transaction.
+	Operations string `protobuf:"bytes,4,opt,name=operations,proto3" json:"operations,omitempty"`
+	// These are empty if the Command has them.
+	Caller    string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	RequestId string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// For a call other than Apply: its name, and a JSON object with its arguments.
+	Method        string `protobuf:"bytes,7,opt,name=method,proto3" json:"method,omitempty"`
+	Details       string `protobuf:"bytes,8,opt,name=details,proto3" json:"details,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Audit) Reset() {
+	*x = Audit{}
+	mi := &file_internal_intent_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Audit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Audit) ProtoMessage() {}
+
+func (x *Audit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_intent_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Audit.ProtoReflect.Descriptor instead.
+func (*Audit) Descriptor() ([]byte, []int) {
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Audit) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+func (x *Audit) GetSyncedIndex() uint64 {
+	if x != nil {
+		return x.SyncedIndex
+	}
+	return 0
+}
+
+func (x *Audit) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Audit) GetOperations() string {
+	if x != nil {
+		return x.Operations
+	}
+	return ""
+}
+
+func (x *Audit) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *Audit) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *Audit) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *Audit) GetDetails() string {
+	if x != nil {
+		return x.Details
+	}
+	return ""
+}
+
 // A part of an encoded Command with a large transaction. It changes no resource.
 type UploadSlice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -268,7 +382,7 @@ type UploadSlice struct {
 
 func (x *UploadSlice) Reset() {
 	*x = UploadSlice{}
-	mi := &file_internal_intent_command_proto_msgTypes[1]
+	mi := &file_internal_intent_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +394,7 @@ func (x *UploadSlice) String() string {
 func (*UploadSlice) ProtoMessage() {}
 
 func (x *UploadSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[1]
+	mi := &file_internal_intent_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +407,7 @@ func (x *UploadSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadSlice.ProtoReflect.Descriptor instead.
 func (*UploadSlice) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{1}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UploadSlice) GetUploadIndex() uint64 {
@@ -337,7 +451,7 @@ type CommitUpload struct {
 
 func (x *CommitUpload) Reset() {
 	*x = CommitUpload{}
-	mi := &file_internal_intent_command_proto_msgTypes[2]
+	mi := &file_internal_intent_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +463,7 @@ func (x *CommitUpload) String() string {
 func (*CommitUpload) ProtoMessage() {}
 
 func (x *CommitUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[2]
+	mi := &file_internal_intent_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +476,7 @@ func (x *CommitUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitUpload.ProtoReflect.Descriptor instead.
 func (*CommitUpload) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommitUpload) GetUploadIndex() uint64 {
@@ -388,7 +502,7 @@ type AcquireBatch struct {
 
 func (x *AcquireBatch) Reset() {
 	*x = AcquireBatch{}
-	mi := &file_internal_intent_command_proto_msgTypes[3]
+	mi := &file_internal_intent_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +514,7 @@ func (x *AcquireBatch) String() string {
 func (*AcquireBatch) ProtoMessage() {}
 
 func (x *AcquireBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[3]
+	mi := &file_internal_intent_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +527,7 @@ func (x *AcquireBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBatch.ProtoReflect.Descriptor instead.
 func (*AcquireBatch) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AcquireBatch) GetAcquires() []*Acquire {
@@ -438,7 +552,7 @@ type Acquire struct {
 
 func (x *Acquire) Reset() {
 	*x = Acquire{}
-	mi := &file_internal_intent_command_proto_msgTypes[4]
+	mi := &file_internal_intent_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +564,7 @@ func (x *Acquire) String() string {
 func (*Acquire) ProtoMessage() {}
 
 func (x *Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[4]
+	mi := &file_internal_intent_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +577,7 @@ func (x *Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acquire.ProtoReflect.Descriptor instead.
 func (*Acquire) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{4}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Acquire) GetHypervisor() string {
@@ -519,7 +633,7 @@ type SettingsChange struct {
 
 func (x *SettingsChange) Reset() {
 	*x = SettingsChange{}
-	mi := &file_internal_intent_command_proto_msgTypes[5]
+	mi := &file_internal_intent_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +645,7 @@ func (x *SettingsChange) String() string {
 func (*SettingsChange) ProtoMessage() {}
 
 func (x *SettingsChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[5]
+	mi := &file_internal_intent_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +658,7 @@ func (x *SettingsChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsChange.ProtoReflect.Descriptor instead.
 func (*SettingsChange) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{5}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SettingsChange) GetRequestId() string {
@@ -630,7 +744,7 @@ type QuotaSetting struct {
 
 func (x *QuotaSetting) Reset() {
 	*x = QuotaSetting{}
-	mi := &file_internal_intent_command_proto_msgTypes[6]
+	mi := &file_internal_intent_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +756,7 @@ func (x *QuotaSetting) String() string {
 func (*QuotaSetting) ProtoMessage() {}
 
 func (x *QuotaSetting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[6]
+	mi := &file_internal_intent_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +769,7 @@ func (x *QuotaSetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaSetting.ProtoReflect.Descriptor instead.
 func (*QuotaSetting) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{6}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QuotaSetting) GetTenant() string {
@@ -693,7 +807,7 @@ type ControllerChange struct {
 
 func (x *ControllerChange) Reset() {
 	*x = ControllerChange{}
-	mi := &file_internal_intent_command_proto_msgTypes[7]
+	mi := &file_internal_intent_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +819,7 @@ func (x *ControllerChange) String() string {
 func (*ControllerChange) ProtoMessage() {}
 
 func (x *ControllerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[7]
+	mi := &file_internal_intent_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +832,7 @@ func (x *ControllerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerChange.ProtoReflect.Descriptor instead.
 func (*ControllerChange) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{7}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControllerChange) GetName() string {
@@ -774,7 +888,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_intent_command_proto_msgTypes[8]
+	mi := &file_internal_intent_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +900,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[8]
+	mi := &file_internal_intent_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +913,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{8}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetControllers() []*ControllerSettings {
@@ -869,7 +983,7 @@ type SkippedVersions struct {
 
 func (x *SkippedVersions) Reset() {
 	*x = SkippedVersions{}
-	mi := &file_internal_intent_command_proto_msgTypes[9]
+	mi := &file_internal_intent_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +995,7 @@ func (x *SkippedVersions) String() string {
 func (*SkippedVersions) ProtoMessage() {}
 
 func (x *SkippedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[9]
+	mi := &file_internal_intent_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1008,7 @@ func (x *SkippedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkippedVersions.ProtoReflect.Descriptor instead.
 func (*SkippedVersions) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{9}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SkippedVersions) GetBackupVersion() uint64 {
@@ -925,7 +1039,7 @@ type ControllerSettings struct {
 
 func (x *ControllerSettings) Reset() {
 	*x = ControllerSettings{}
-	mi := &file_internal_intent_command_proto_msgTypes[10]
+	mi := &file_internal_intent_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1051,7 @@ func (x *ControllerSettings) String() string {
 func (*ControllerSettings) ProtoMessage() {}
 
 func (x *ControllerSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[10]
+	mi := &file_internal_intent_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1064,7 @@ func (x *ControllerSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerSettings.ProtoReflect.Descriptor instead.
 func (*ControllerSettings) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{10}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControllerSettings) GetName() string {
@@ -995,7 +1109,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_intent_command_proto_msgTypes[11]
+	mi := &file_internal_intent_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1121,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[11]
+	mi := &file_internal_intent_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1134,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetVersion() uint64 {
@@ -1061,7 +1175,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_internal_intent_command_proto_msgTypes[12]
+	mi := &file_internal_intent_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1187,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[12]
+	mi := &file_internal_intent_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1200,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Error) GetCode() Code {
@@ -1156,7 +1270,7 @@ type CheckpointHeader struct {
 
 func (x *CheckpointHeader) Reset() {
 	*x = CheckpointHeader{}
-	mi := &file_internal_intent_command_proto_msgTypes[13]
+	mi := &file_internal_intent_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1282,7 @@ func (x *CheckpointHeader) String() string {
 func (*CheckpointHeader) ProtoMessage() {}
 
 func (x *CheckpointHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[13]
+	mi := &file_internal_intent_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1295,7 @@ func (x *CheckpointHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointHeader.ProtoReflect.Descriptor instead.
 func (*CheckpointHeader) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointHeader) GetVersion() uint64 {
@@ -1246,7 +1360,7 @@ type EvictedRange struct {
 
 func (x *EvictedRange) Reset() {
 	*x = EvictedRange{}
-	mi := &file_internal_intent_command_proto_msgTypes[14]
+	mi := &file_internal_intent_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1372,7 @@ func (x *EvictedRange) String() string {
 func (*EvictedRange) ProtoMessage() {}
 
 func (x *EvictedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_intent_command_proto_msgTypes[14]
+	mi := &file_internal_intent_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1385,7 @@ func (x *EvictedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvictedRange.ProtoReflect.Descriptor instead.
 func (*EvictedRange) Descriptor() ([]byte, []int) {
-	return file_internal_intent_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_intent_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EvictedRange) GetFirst() int64 {
@@ -1299,7 +1413,7 @@ var File_internal_intent_command_proto protoreflect.FileDescriptor
 
 const file_internal_intent_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/intent/command.proto\x12\x12holdfast.intent.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xda\x03\n" +
+	"\x1dinternal/intent/command.proto\x12\x12holdfast.intent.v1\x1a\x1fapi/holdfast/v1/resources.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8b\x04\n" +
 	"\aCommand\x12=\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x19.holdfast.v1.ApplyRequestH\x00R\vtransaction\x12G\n" +
 	"\racquire_batch\x18\x02 \x01(\v2 .holdfast.intent.v1.AcquireBatchH\x00R\facquireBatch\x12M\n" +
@@ -1308,8 +1422,23 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\rcommit_upload\x18\x05 \x01(\v2 .holdfast.intent.v1.CommitUploadH\x00R\fcommitUpload\x12\x16\n" +
 	"\x06caller\x18\x06 \x01(\tR\x06caller\x12\"\n" +
 	"\rexpires_at_ms\x18\a \x01(\x03R\vexpiresAtMs\x12%\n" +
-	"\x0eschema_version\x18\x14 \x01(\rR\rschemaVersionB\x06\n" +
-	"\x04kind\"\x88\x01\n" +
+	"\x0eschema_version\x18\x14 \x01(\rR\rschemaVersion\x12/\n" +
+	"\x05audit\x18\b \x01(\v2\x19.holdfast.intent.v1.AuditR\x05auditB\x06\n" +
+	"\x04kind\"\xed\x01\n" +
+	"\x05Audit\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x01 \x01(\tR\n" +
+	"controller\x12!\n" +
+	"\fsynced_index\x18\x02 \x01(\x04R\vsyncedIndex\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1e\n" +
+	"\n" +
+	"operations\x18\x04 \x01(\tR\n" +
+	"operations\x12\x16\n" +
+	"\x06caller\x18\x05 \x01(\tR\x06caller\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\x12\x16\n" +
+	"\x06method\x18\a \x01(\tR\x06method\x12\x18\n" +
+	"\adetails\x18\b \x01(\tR\adetails\"\x88\x01\n" +
 	"\vUploadSlice\x12!\n" +
 	"\fupload_index\x18\x01 \x01(\x04R\vuploadIndex\x12!\n" +
 	"\fslice_number\x18\x02 \x01(\rR\vsliceNumber\x12\x1f\n" +
@@ -1426,50 +1555,52 @@ func file_internal_intent_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_intent_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_intent_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_intent_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_intent_command_proto_goTypes = []any{
 	(Code)(0),                     // 0: holdfast.intent.v1.Code
 	(*Command)(nil),               // 1: holdfast.intent.v1.Command
-	(*UploadSlice)(nil),           // 2: holdfast.intent.v1.UploadSlice
-	(*CommitUpload)(nil),          // 3: holdfast.intent.v1.CommitUpload
-	(*AcquireBatch)(nil),          // 4: holdfast.intent.v1.AcquireBatch
-	(*Acquire)(nil),               // 5: holdfast.intent.v1.Acquire
-	(*SettingsChange)(nil),        // 6: holdfast.intent.v1.SettingsChange
-	(*QuotaSetting)(nil),          // 7: holdfast.intent.v1.QuotaSetting
-	(*ControllerChange)(nil),      // 8: holdfast.intent.v1.ControllerChange
-	(*Settings)(nil),              // 9: holdfast.intent.v1.Settings
-	(*SkippedVersions)(nil),       // 10: holdfast.intent.v1.SkippedVersions
-	(*ControllerSettings)(nil),    // 11: holdfast.intent.v1.ControllerSettings
-	(*Result)(nil),                // 12: holdfast.intent.v1.Result
-	(*Error)(nil),                 // 13: holdfast.intent.v1.Error
-	(*CheckpointHeader)(nil),      // 14: holdfast.intent.v1.CheckpointHeader
-	(*EvictedRange)(nil),          // 15: holdfast.intent.v1.EvictedRange
-	(*v1.ApplyRequest)(nil),       // 16: holdfast.v1.ApplyRequest
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*Audit)(nil),                 // 2: holdfast.intent.v1.Audit
+	(*UploadSlice)(nil),           // 3: holdfast.intent.v1.UploadSlice
+	(*CommitUpload)(nil),          // 4: holdfast.intent.v1.CommitUpload
+	(*AcquireBatch)(nil),          // 5: holdfast.intent.v1.AcquireBatch
+	(*Acquire)(nil),               // 6: holdfast.intent.v1.Acquire
+	(*SettingsChange)(nil),        // 7: holdfast.intent.v1.SettingsChange
+	(*QuotaSetting)(nil),          // 8: holdfast.intent.v1.QuotaSetting
+	(*ControllerChange)(nil),      // 9: holdfast.intent.v1.ControllerChange
+	(*Settings)(nil),              // 10: holdfast.intent.v1.Settings
+	(*SkippedVersions)(nil),       // 11: holdfast.intent.v1.SkippedVersions
+	(*ControllerSettings)(nil),    // 12: holdfast.intent.v1.ControllerSettings
+	(*Result)(nil),                // 13: holdfast.intent.v1.Result
+	(*Error)(nil),                 // 14: holdfast.intent.v1.Error
+	(*CheckpointHeader)(nil),      // 15: holdfast.intent.v1.CheckpointHeader
+	(*EvictedRange)(nil),          // 16: holdfast.intent.v1.EvictedRange
+	(*v1.ApplyRequest)(nil),       // 17: holdfast.v1.ApplyRequest
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
 }
 var file_internal_intent_command_proto_depIdxs = []int32{
-	16, // 0: holdfast.intent.v1.Command.transaction:type_name -> holdfast.v1.ApplyRequest
-	4,  // 1: holdfast.intent.v1.Command.acquire_batch:type_name -> holdfast.intent.v1.AcquireBatch
-	6,  // 2: holdfast.intent.v1.Command.settings_change:type_name -> holdfast.intent.v1.SettingsChange
-	2,  // 3: holdfast.intent.v1.Command.upload_slice:type_name -> holdfast.intent.v1.UploadSlice
-	3,  // 4: holdfast.intent.v1.Command.commit_upload:type_name -> holdfast.intent.v1.CommitUpload
-	13, // 5: holdfast.intent.v1.CommitUpload.rejection:type_name -> holdfast.intent.v1.Error
-	5,  // 6: holdfast.intent.v1.AcquireBatch.acquires:type_name -> holdfast.intent.v1.Acquire
-	17, // 7: holdfast.intent.v1.SettingsChange.issued_at:type_name -> google.protobuf.Timestamp
-	8,  // 8: holdfast.intent.v1.SettingsChange.controllers:type_name -> holdfast.intent.v1.ControllerChange
-	7,  // 9: holdfast.intent.v1.SettingsChange.quota:type_name -> holdfast.intent.v1.QuotaSetting
-	11, // 10: holdfast.intent.v1.Settings.controllers:type_name -> holdfast.intent.v1.ControllerSettings
-	7,  // 11: holdfast.intent.v1.Settings.quotas:type_name -> holdfast.intent.v1.QuotaSetting
-	10, // 12: holdfast.intent.v1.Settings.skipped_versions:type_name -> holdfast.intent.v1.SkippedVersions
-	13, // 13: holdfast.intent.v1.Result.error:type_name -> holdfast.intent.v1.Error
-	0,  // 14: holdfast.intent.v1.Error.code:type_name -> holdfast.intent.v1.Code
-	9,  // 15: holdfast.intent.v1.CheckpointHeader.settings:type_name -> holdfast.intent.v1.Settings
-	15, // 16: holdfast.intent.v1.CheckpointHeader.evicted_ranges:type_name -> holdfast.intent.v1.EvictedRange
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 0: holdfast.intent.v1.Command.transaction:type_name -> holdfast.v1.ApplyRequest
+	5,  // 1: holdfast.intent.v1.Command.acquire_batch:type_name -> holdfast.intent.v1.AcquireBatch
+	7,  // 2: holdfast.intent.v1.Command.settings_change:type_name -> holdfast.intent.v1.SettingsChange
+	3,  // 3: holdfast.intent.v1.Command.upload_slice:type_name -> holdfast.intent.v1.UploadSlice
+	4,  // 4: holdfast.intent.v1.Command.commit_upload:type_name -> holdfast.intent.v1.CommitUpload
+	2,  // 5: holdfast.intent.v1.Command.audit:type_name -> holdfast.intent.v1.Audit
+	14, // 6: holdfast.intent.v1.CommitUpload.rejection:type_name -> holdfast.intent.v1.Error
+	6,  // 7: holdfast.intent.v1.AcquireBatch.acquires:type_name -> holdfast.intent.v1.Acquire
+	18, // 8: holdfast.intent.v1.SettingsChange.issued_at:type_name -> google.protobuf.Timestamp
+	9,  // 9: holdfast.intent.v1.SettingsChange.controllers:type_name -> holdfast.intent.v1.ControllerChange
+	8,  // 10: holdfast.intent.v1.SettingsChange.quota:type_name -> holdfast.intent.v1.QuotaSetting
+	12, // 11: holdfast.intent.v1.Settings.controllers:type_name -> holdfast.intent.v1.ControllerSettings
+	8,  // 12: holdfast.intent.v1.Settings.quotas:type_name -> holdfast.intent.v1.QuotaSetting
+	11, // 13: holdfast.intent.v1.Settings.skipped_versions:type_name -> holdfast.intent.v1.SkippedVersions
+	14, // 14: holdfast.intent.v1.Result.error:type_name -> holdfast.intent.v1.Error
+	0,  // 15: holdfast.intent.v1.Error.code:type_name -> holdfast.intent.v1.Code
+	10, // 16: holdfast.intent.v1.CheckpointHeader.settings:type_name -> holdfast.intent.v1.Settings
+	16, // 17: holdfast.intent.v1.CheckpointHeader.evicted_ranges:type_name -> holdfast.intent.v1.EvictedRange
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_intent_command_proto_init() }
@@ -1484,16 +1615,16 @@ func file_internal_intent_command_proto_init() {
 		(*Command_UploadSlice)(nil),
 		(*Command_CommitUpload)(nil),
 	}
-	file_internal_intent_command_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_intent_command_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_intent_command_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_intent_command_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_intent_command_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_intent_command_proto_rawDesc), len(file_internal_intent_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,6 +63,9 @@ func (p *Prepared) Prepare(command *Command) {
 	}
 }
 
+// GetCommand returns the command of the last Prepare.
+func (p *Prepared) GetCommand() *Command { return p.command }
+
 // IsTransaction reports whether the command of the last Prepare is a transaction or commits one.
 func (p *Prepared) IsTransaction() bool { return p.isTransaction || p.IsCommitUpload() }
 

@@ -49,6 +49,8 @@ type Transaction struct {
 	erasureCheck ErasureCheck
 	// unsupported is zero unless command is its marker.
 	unsupported unsupportedFieldError
+	// audit, unless it is nil, is added to command when that is first proposed.
+	audit *intent.Audit
 
 	deadline   time.Time
 	isRepeated bool
@@ -91,6 +93,10 @@ func (c *committer) startCommits(commits ...*Transaction) {
 		phasetrace.RecordRequest(phasetrace.RequestAdmitted, started.requestID)
 		if !started.isRepeated {
 			started.deadline = deadline
+		}
+		if started.audit != nil {
+			field, _ := (&intent.Command{Audit: started.audit}).MarshalVT() // It has no field that can fail to marshal.
+			started.command, started.audit = append(started.command, field...), nil
 		}
 		proposals[index] = consensus.Proposal{Command: started.command, Fence: started.fence, Finish: func(result consensus.Result, err error) {
 			c.queueOutcome(proposalOutcome{started, result, err})
@@ -199,6 +205,9 @@ func (c *committer) finishOutcomes(spare []proposalOutcome) []proposalOutcome {
 	clear(outcomes)
 	return outcomes[:0]
 }
+
+// SetAudit puts audit into the log entry that decides the outcome of t. It requires feature version 5.
+func (t *Transaction) SetAudit(audit *intent.Audit) { t.audit = audit }
 
 // runBeforeFinish makes finish call release first.
 func (t *Transaction) runBeforeFinish(release func()) {

@@ -64,7 +64,11 @@ func (p *Pipeline) commitAsUpload(transaction *Transaction) (version uint64, err
 		}
 	}
 	rejection := p.config.Machine.WaitForSpeculation(ctx, uploadIndex)
-	return p.committer.commitCommand(ctx, intent.NewCommitUploadCommand(uploadIndex, rejection), transaction.requestID)
+	command := intent.NewCommitUploadCommand(uploadIndex, rejection)
+	if command.Audit = transaction.audit.CloneVT(); command.Audit != nil {
+		command.Audit.Caller, command.Audit.RequestId = transaction.charge.caller, transaction.requestID
+	}
+	return p.committer.commitCommand(ctx, command, transaction.requestID)
 }
 
 // startAfterBlocker waits for at most maxSpeculationCount speculations and their timeouts.

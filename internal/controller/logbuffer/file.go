@@ -1,11 +1,13 @@
 package logbuffer
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +30,11 @@ type File struct {
 	syncer       fileSyncer
 	// awaitsSlowSyncs is that of SetAwaitsSlowSyncs.
 	awaitsSlowSyncs atomic.Bool
+	// defersSyncs makes Write leave the sync to syncDeferredWrites. needsSync is set until that begins.
+	defersSyncs, needsSync atomic.Bool
+	// unsyncedLines has the data of those writes since then. It is guarded by mutex.
+	mutex         sync.Mutex
+	unsyncedLines []byte
 }
 
 // slowSyncDuration is that of a sync after which writes do not wait for the next, so that a slow disk delays no client.
@@ -108,10 +115,35 @@ func (f *File) Write(data []byte) (count int, err error) {
 	}
 	count, err = f.file.Write(data)
 	f.endsWithLine = err == nil
-	if isRegular && !f.syncFile() && err == nil {
+	if isRegular && f.defersSyncs.Load() {
+		f.deferSync(data[:count])
+	} else if isRegular && !f.syncFile() && err == nil {
 		err = errNotSynced
 	}
 	return count, err
+}
+
+func (f *File) deferSync(written []byte) {
+	f.syncer.file.Store(f.file)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.needsSync.Store(true)
+	if len(f.unsyncedLines) < capacityBytes { // It is taken far sooner.
+		f.unsyncedLines = append(f.unsyncedLines, written[:bytes.LastIndexByte(written, '\n')+1]...)
+	}
+}
+
+// syncDeferredWrites returns the lines since its last call, and whether they are synced. It may run concurrently with Write.
+func (f *File) syncDeferredWrites() (lines []byte, isSynced bool) {
+	f.mutex.Lock()
+	lines, needsSync := f.unsyncedLines, f.needsSync.Swap(false)
+	f.unsyncedLines = nil
+	f.mutex.Unlock()
+	if !needsSync {
+		return nil, true
+	}
+	_, _ = f.syncRequests.Write([]byte{0}) // It always succeeds.
+	return lines, f.syncRequests.waitForSink() && !f.syncer.hasFailed.Load()
 }
 
 // isReplaced reports whether path is missing or names another regular file, as after a rotation by logrotate.
@@ -155,6 +187,9 @@ func (f *File) reopen() error {
 	replacement, err := openForAppending(f.path)
 	if err != nil {
 		return err
+	}
+	if f.file != nil && f.defersSyncs.Load() {
+		_ = f.file.Sync() // No later sync reaches it. If it blocks, its lines go to the fallback.
 	}
 	_ = f.file.Close() // It buffers nothing, and may be nil.
 	f.file, f.endsWithLine = replacement, false

@@ -203,6 +203,7 @@ func (m *Machine) executeCommand(entry consensus.Entry, prepared *intent.Prepare
 		stopApplying(outcome.Fatal)
 	}
 	m.advanceHistory(entry)
+	m.appendAuditRecord(entry, prepared.GetCommand(), outcome.Result)
 	if prepared.IsTransaction() && outcome.Result.Error == nil && !outcome.Result.Duplicate {
 		m.transactionCount.Add(1)
 		switch {

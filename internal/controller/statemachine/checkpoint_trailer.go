@@ -7,15 +7,17 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/nalora-cloud/holdfast/internal/controller/audittrail"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
-// checkpointTrailer follows the intent in a checkpoint, with what one controller knows about the switches.
+// checkpointTrailer follows the intent in a checkpoint, with what one controller knows about the switches and the audit logs.
 // No command depends on it, so it may differ between replicas. Earlier releases do not read it.
 type checkpointTrailer struct {
 	Deletions          view.DeletionHistory
 	IncarnationVersion uint64
+	AuditRecords       map[string][]*audittrail.Record
 }
 
 // checkpointPayload is the content of a checkpoint.

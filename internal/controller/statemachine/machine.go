@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/admission"
+	"github.com/nalora-cloud/holdfast/internal/controller/audittrail"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
@@ -40,6 +41,8 @@ type Machine struct {
 	uploadCount atomic.Int32
 	// Removals tells a wait which switches held a resource before it moved or was deleted.
 	Removals view.RemovalLog
+	// AuditTrail has the record of each entry when Apply returns.
+	AuditTrail audittrail.Trail
 	// Feed has been given every version that a reader of state can see.
 	Feed *watch.Feed
 	// Pins has the snapshots of the listings in progress.
@@ -136,7 +139,7 @@ func (m *Machine) publishState() {
 // Checkpoint is ShareSnapshot, with a checkpointTrailer.
 func (m *Machine) Checkpoint() (payload io.WriterTo, release func()) {
 	snapshot, release := m.ShareSnapshot()
-	trailer := checkpointTrailer{m.Removals.ExportDeletions(), m.GetIncarnationVersion()}
+	trailer := checkpointTrailer{m.Removals.ExportDeletions(), m.GetIncarnationVersion(), m.AuditTrail.Export()}
 	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
 	return &checkpointPayload{snapshot, trailer}, release
 }
@@ -161,6 +164,7 @@ func (m *Machine) Restore(index uint64, reader io.Reader) error {
 	defer m.mutex.Unlock()
 	m.state = state
 	m.Removals.ImportDeletions(trailer.Deletions)
+	m.AuditTrail.Import(trailer.AuditRecords)
 	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
 	m.incarnationVersion.Store(trailer.IncarnationVersion)
 	m.attemptExpiry.Store(state.GetAttemptExpiry())

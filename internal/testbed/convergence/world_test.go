@@ -3,6 +3,7 @@ package convergence
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller"
+	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/simnet"
@@ -122,7 +124,8 @@ func (c *controllerNode) start() {
 		Name: c.name, DataDirectory: c.getPath("data"), RuntimeDirectory: c.getPath("runtime"), Credentials: c.credentials,
 		APIAddress: c.getAddress(apiPort), PeerAddress: c.getAddress(peerPort), AgentAddress: c.getAddress(agentPort),
 		MaxConcurrentWrites: controller.DefaultMaxConcurrentWrites, Logger: logger, AuditLogger: slog.New(slog.DiscardHandler),
-		FlushAuditLog: func(bool) {}, GetDroppedLogCount: func() uint64 { return 0 }, OnStarted: func() {},
+		AuditLog:           logbuffer.NewAuditLog(nil, logbuffer.NewLazyFile(os.DevNull, 0), logbuffer.NewWriter(io.Discard)),
+		GetDroppedLogCount: func() uint64 { return 0 }, OnStarted: func() {},
 	}
 	for _, peer := range c.controllers {
 		config.Seeds = append(config.Seeds, peer.getAddress(peerPort))
