@@ -83,13 +83,14 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 		return nil, replica.Disk{}, errors.Join(err, openedMarker.file.Close())
 	}
 	if content.tail != nil {
-		disk, err = store.recoverTail(content.tail, openedMarker)
+		if store, disk, err = store.recoverTail(directory, content.tail, openedMarker); err != nil {
+			return nil, replica.Disk{}, errors.Join(fmt.Errorf("%w: replay the ring: %w", ErrOpenAbandoned, err), openedMarker.file.Close())
+		}
 	}
-	if err == nil && marker.sequence != 0 && marker.sequence < disk.State.Sequence {
-		err = openedMarker.store(disk.State.Sequence) // Pebble has synced all of disk by now.
-	}
-	if err != nil {
-		return nil, replica.Disk{}, errors.Join(fmt.Errorf("%w: %w", ErrOpenAbandoned, err), store.Close(), openedMarker.file.Close())
+	if marker.sequence != 0 && marker.sequence < disk.State.Sequence { // Pebble has synced all of disk by now.
+		if err := openedMarker.store(disk.State.Sequence); err != nil {
+			return nil, replica.Disk{}, errors.Join(fmt.Errorf("%w: %w", ErrOpenAbandoned, err), store.Close(), openedMarker.file.Close())
+		}
 	}
 	store.marker = openedMarker
 	disk.SyncedSequence, disk.IsCopy = openedMarker.sequence, marker.isCopy

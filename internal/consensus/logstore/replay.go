@@ -99,16 +99,28 @@ func (s *Store) replayTail(tail *ringTail) error {
 	return s.syncBatch(batch)
 }
 
-// recoverTail replays tail into a store that Open has not returned yet, and returns its new content.
-func (s *Store) recoverTail(tail *ringTail, marker *syncMarker) (replica.Disk, error) {
+// recoverTail replays tail and closes the store, which Open has not returned. It returns the store opened again, and its new content.
+func (s *Store) recoverTail(directory string, tail *ringTail, marker *syncMarker) (_ *Store, disk replica.Disk, err error) {
 	// The replay erases the ring's evidence of a loss, so the marker takes that over first.
 	if tail.lostSequence != 0 {
-		if err := marker.store(marker.sequence); err != nil {
-			return replica.Disk{}, err
-		}
+		err = marker.store(marker.sequence)
 	}
-	if err := s.replayTail(tail); err != nil {
-		return replica.Disk{}, err
+	if err == nil {
+		err = s.replayTail(tail)
 	}
-	return s.load(s.ReadEntries)
+	if err = errors.Join(err, s.Close()); err != nil {
+		return nil, disk, err
+	}
+	// The pass over the whole log has a cache of its own, as in inspect.
+	readOnly, err := openPebble(directory, s.options, true)
+	if err != nil {
+		return nil, disk, err
+	}
+	disk, err = readOnly.load(readOnly.ReadEntries)
+	if err = errors.Join(err, readOnly.Close()); err != nil {
+		return nil, disk, err
+	}
+	// This moves the replayed writes to a table, where damage cannot pass for a torn write once the ring is formatted.
+	reopened, err := openPebble(directory, s.options, false)
+	return reopened, disk, err
 }

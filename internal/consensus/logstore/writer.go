@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,8 +19,9 @@ import (
 )
 
 const (
-	// maxSyncsInFlight is the number of records whose syncs can overlap.
-	maxSyncsInFlight = 16
+	// maxSyncsInFlight is the number of records whose syncs can overlap. Each takes one of descriptorsPerSync in the limit of open files.
+	maxSyncsInFlight   = 16
+	descriptorsPerSync = 64
 	// A write of more than maxRecordBlocks bypasses the ring. Its transfer outweighs a second sync.
 	maxRecordBlocks = ringBlockCount / 4
 	// Pebble and the marker are synced flushInterval after a record, or once flushBlockCount blocks are in use.
@@ -75,7 +77,11 @@ func (s *Store) NewWriter(config WriterConfig) (*Writer, error) {
 	if err := w.formatRing(); err != nil {
 		return nil, fmt.Errorf("format the ring in %s: %w", s.marker.path, err)
 	}
-	for range maxSyncsInFlight {
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return nil, fmt.Errorf("read the limit of open files: %w", err)
+	}
+	for range min(maxSyncsInFlight, max(1, descriptors.Cur/descriptorsPerSync)) {
 		file, err := s.options.FileSystem.OpenReadWrite(s.marker.path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return nil, err
