@@ -23,6 +23,7 @@ func TestKernelDatapath(t *testing.T) {
 		"OutsideSourceIsNoMember":             testOutsideSourceIsNoMemberOfAnotherRoutingDomain,
 		"ARPOfOnePortIsMetered":               testARPOfOnePortCannotExhaustTheSharedMeters,
 		"FloatingIPsJoinNoFragments":          testFloatingIPsJoinNoFragmentsOfTwoTenants,
+		"IndirectAttachments":                 testIndirectAttachments,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
 		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,

@@ -63,6 +63,18 @@ func testCommandsFollowTheRouteToEachPeer(t *testing.T) {
 		s.applyIntent(t, intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-1", TunnelIp: getTunnelIP(1)}))
 		waitUntilHealthy(t)
 	})
+	if qemutest.IsGuest() {
+		t.Run("PolicyRouting", func(t *testing.T) {
+			host.MustRun(t, "ovs-vsctl set Interface holdfast-geneve options:egress_pkt_mark=7 options:tos=0x10")
+			host.Namespace.MustRun(t, "ip route add 172.31.0.0/24 dev underlay table 100")
+			host.Namespace.MustRun(t, "ip rule add priority 10 fwmark 7 tos 0x10 ipproto udp dport 6081 lookup 100")
+			host.Namespace.MustRun(t, "ip rule add priority 20 to 172.31.0.2 ipproto udp unreachable")
+			waitUntilHealthy(t)
+			host.Namespace.MustRun(t, "ip rule delete priority 10")
+			requireProblem(t, "the kernel has no route")
+			host.Namespace.MustRun(t, "ip rule delete priority 20")
+		})
+	}
 	t.Run("UplinkOnIntegrationBridge", func(t *testing.T) {
 		if qemutest.IsGuest() {
 			host.MustRun(t, "ovs-vsctl add-port br-int underlay")

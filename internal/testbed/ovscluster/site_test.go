@@ -127,6 +127,13 @@ func newPort(network string, address netip.Addr, hypervisor string, groups ...st
 
 // addMachine creates a port and a namespace that stands for its virtual machine.
 func (s *site) addMachine(t *testing.T, hostIndex int, network, address string, groups ...string) *machine {
+	m := s.createMachine(t, hostIndex, network, address, groups...)
+	s.plugMachine(t, m, hostIndex)
+	return m
+}
+
+// createMachine neither attaches the machine's device nor applies its port.
+func (s *site) createMachine(t *testing.T, hostIndex int, network, address string, groups ...string) *machine {
 	ip := netip.MustParseAddr(address)
 	s.machineCount++
 	m := &machine{Namespace: ovstest.NewNamespace(t), ip: ip, device: fmt.Sprint("vif", s.machineCount),
@@ -137,7 +144,6 @@ func (s *site) addMachine(t *testing.T, hostIndex int, network, address string, 
 	m.MustRun(t, "ip link set eth0 up")
 	m.MustRun(t, "ip route add default via %s", netip.PrefixFrom(ip, 24).Masked().Addr().Next())
 	m.startServers(t)
-	s.plugMachine(t, m, hostIndex)
 	return m
 }
 

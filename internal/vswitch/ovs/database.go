@@ -144,35 +144,6 @@ func (d *database) getBridge() *bridgeRow {
 	return nil
 }
 
-// listInterfaces sorts by name.
-func (d *database) listInterfaces(bridge *bridgeRow) (interfaces []attachedInterface) {
-	ports, rows := d.replica.Table("Port").RowsShallow(), d.replica.Table("Interface").RowsShallow()
-	for _, portID := range bridge.Ports {
-		// The replica changes row by row, so a row that is being added or removed may be absent.
-		if port, found := ports[portID].(*portRow); found {
-			for _, interfaceID := range port.Interfaces {
-				if row, found := rows[interfaceID].(*interfaceRow); found {
-					interfaces = append(interfaces, d.attachInterface(row, port))
-				}
-			}
-		}
-	}
-	slices.SortFunc(interfaces, func(a, b attachedInterface) int { return cmp.Compare(a.Name, b.Name) })
-	return interfaces
-}
-
-// findInterface searches all bridges, and returns nil if none has an interface with name.
-func (d *database) findInterface(name string) (*bridgeRow, *interfaceRow) {
-	for _, bridge := range d.listBridges() {
-		for _, row := range d.listInterfaces(bridge) {
-			if row.Name == name {
-				return bridge, row.interfaceRow
-			}
-		}
-	}
-	return nil, nil
-}
-
 // createBridge creates the bridge in secure mode and without a controller, since
 // a later change of either setting flushes the table.
 func (d *database) createBridge(ctx context.Context, datapathType string) error {

@@ -19,22 +19,20 @@ func (d *database) collectLinkStates() map[string]*string {
 	if d == nil {
 		return states
 	}
-	for _, bridge := range d.listBridges() {
-		for _, row := range d.listInterfaces(bridge) {
-			states[row.UUID] = row.LinkState
-		}
+	for _, row := range d.listAllInterfaces() {
+		states[row.UUID] = row.LinkState
 	}
 	return states
 }
 
 // attachInterface completes row with its link state from before a restart of ovsdb-server, which forgets that column.
-func (d *database) attachInterface(row *interfaceRow, port *portRow) attachedInterface {
-	if !row.lacksLinkState() || d.previousLinkStates[row.UUID] == nil {
-		return attachedInterface{interfaceRow: row, port: port}
+func (d *database) attachInterface(row *interfaceRow, port *portRow, bridge *bridgeRow) attachedInterface {
+	attached := attachedInterface{interfaceRow: row, port: port, bridge: bridge}
+	if row.lacksLinkState() && d.previousLinkStates[row.UUID] != nil {
+		attached.setLinkState(*d.previousLinkStates[row.UUID])
+		attached.isLinkStateOld = true
 	}
-	completed := *row
-	completed.LinkState = d.previousLinkStates[row.UUID]
-	return attachedInterface{interfaceRow: &completed, port: port, isLinkStateOld: true}
+	return attached
 }
 
 // explainOutage returns why ovs-vswitchd is without its database, or "".
@@ -92,9 +90,7 @@ func (s *Switch) correctLinkStates(link *link, observed *observation) {
 	}
 	for index, row := range observed.interfaces {
 		if row.getPortID() != "" && !slices.Contains(numbers, row.getNumber()) {
-			corrected := *row.interfaceRow
-			corrected.LinkState = new("down")
-			observed.interfaces[index].interfaceRow = &corrected
+			observed.interfaces[index].setLinkState("down")
 		}
 	}
 }
@@ -118,11 +114,9 @@ func (s *Switch) readKernelLinkStates(observed *observation) {
 		observed.addProblem(vswitch.ScopeSetup, "cannot read the link states: %v", err)
 		return
 	}
-	for index, row := range observed.interfaces {
-		if row.getPortID() != "" && row.isKernelDevice() {
-			corrected := *row.interfaceRow
-			corrected.LinkState = new(cmp.Or(states[row.Name], "down"))
-			observed.interfaces[index].interfaceRow = &corrected
+	for _, row := range listGuestInterfaces(observed.interfaces) {
+		if row.isKernelDevice() {
+			row.setLinkState(cmp.Or(states[row.Name], "down"))
 		}
 	}
 }

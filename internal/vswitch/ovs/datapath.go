@@ -54,8 +54,10 @@ type datapath struct {
 	runDirectory, kind string
 }
 
+func (d datapath) getName() string { return d.kind + "@ovs-" + d.kind }
+
 func (d datapath) runCommand(command string, arguments ...string) (string, error) {
-	return runControlCommand(d.runDirectory, "dpctl/"+command, append([]string{d.kind + "@ovs-" + d.kind}, arguments...)...)
+	return runControlCommand(d.runDirectory, "dpctl/"+command, append([]string{d.getName()}, arguments...)...)
 }
 
 // readConntrackUsage returns the table's totals.

@@ -68,11 +68,9 @@ func (o *observation) addProblem(scope vswitch.Scope, format string, arguments .
 
 func (o *observation) setAddresses(addresses map[entry.IP][]addressDevice, database *database, datapathType string) {
 	var bridgeDevices []string
-	for _, bridge := range database.listBridges() {
-		for _, row := range database.listInterfaces(bridge) {
-			if bridge.getDatapathType() == datapathType && !row.isKernelDevice() {
-				bridgeDevices = append(bridgeDevices, row.Name)
-			}
+	for _, row := range database.listAllInterfaces() {
+		if row.bridge.getDatapathType() == datapathType && !row.isKernelDevice() {
+			bridgeDevices = append(bridgeDevices, row.Name)
 		}
 	}
 	o.addressDefects = make(map[entry.IP]string, len(addresses))
@@ -90,11 +88,13 @@ func (o *observation) setAddresses(addresses map[entry.IP][]addressDevice, datab
 // explainDefect returns why the address cannot be a tunnel_ip on this device, or "".
 func (d addressDevice) explainDefect(datapathType string, bridgeDevices []string) string {
 	switch {
+	case datapathType != userspaceDatapath:
+		// The kernel uses an address on any device, even one that is down. The check of the routes covers the outgoing one.
 	case d.Flags&net.FlagRunning == 0:
 		return fmt.Sprintf("is on device %s, which is down", d.Name)
-	case datapathType == userspaceDatapath && !slices.Contains(bridgeDevices, d.Name):
+	case !slices.Contains(bridgeDevices, d.Name):
 		return fmt.Sprintf("is on device %s, but the netdev datapath needs it on one of its bridges", d.Name)
-	case datapathType == userspaceDatapath && d.label != d.Name:
+	case d.label != d.Name:
 		// Open vSwitch finds a device's addresses by the name that getifaddrs(3) gives them, which is the label.
 		return fmt.Sprintf("has the label %s, which hides it from the netdev datapath; add it to %s without a label", d.label, d.Name)
 	}
@@ -224,6 +224,6 @@ func (s *Switch) Inspect(requirements vswitch.Requirements) vswitch.Inspection {
 	defer s.healthMutex.Unlock()
 	return vswitch.Inspection{
 		Health: s.computeHealth(observed, requirements), SetupChanges: observed.setupChanges,
-		UnknownInterfaces: listUnknownInterfaces(s.config.Bridge, observed.interfaces, requirements.Ports),
+		UnknownInterfaces: listUnknownInterfaces(observed.interfaces, requirements.Ports, s.config.BridgeMappings),
 	}
 }

@@ -25,7 +25,7 @@ type hostFilter struct {
 	listing []any
 }
 
-// filterContent selects one of two kinds of rules.
+// filterContent selects the rules.
 type filterContent struct {
 	// skipsTunnelTracking is for the kernel datapath. Each inner connection has its own
 	// outer source port, so it would add two entries that count for no tenant.
@@ -34,42 +34,101 @@ type filterContent struct {
 	// them through packet sockets, which get a copy of each packet before the nftables hooks,
 	// so the stack would get it too. The tables match names, which covers a device that is recreated.
 	devices []string
+	// linuxBridges are between a guest and its interface. On either datapath, each is a device of the host's stack.
+	linuxBridges []string
 }
 
-// filterChain has one rule. device is the key that it looks up in the set of devices.
+// filterChain has one rule.
 type filterChain struct {
-	name   string
-	hook   *nftables.ChainHook
-	device expr.MetaKey
+	name        string
+	hook        *nftables.ChainHook
+	priority    nftables.ChainPriority
+	expressions []expr.Any
 }
-
-var (
-	deviceChains = map[nftables.TableFamily][]filterChain{
-		nftables.TableFamilyINet: {
-			{"prerouting", nftables.ChainHookPrerouting, expr.MetaKeyIIFNAME},
-			{"postrouting", nftables.ChainHookPostrouting, expr.MetaKeyOIFNAME},
-		},
-		nftables.TableFamilyARP: {
-			{"input", nftables.ChainHookRef(0), expr.MetaKeyIIFNAME},  // NF_ARP_IN.
-			{"output", nftables.ChainHookRef(1), expr.MetaKeyOIFNAME}, // NF_ARP_OUT.
-		},
-	}
-	tunnelChains = map[nftables.TableFamily][]filterChain{
-		nftables.TableFamilyINet: {{name: "prerouting", hook: nftables.ChainHookPrerouting}, {name: "output", hook: nftables.ChainHookOutput}},
-	}
-)
 
 const (
 	// devicePriority precedes reassembly and conntrack, so that a guest cannot fill their tables either.
-	devicePriority = -500
-	deviceSetName  = "interfaces"
+	devicePriority     = -500
+	deviceSetName      = "interfaces"
+	linuxBridgeSetName = "linux-bridges"
 )
 
-func (c filterContent) getChains() map[nftables.TableFamily][]filterChain {
-	if c.skipsTunnelTracking {
-		return tunnelChains
+var (
+	arpInputHook, arpOutputHook = nftables.ChainHookRef(0), nftables.ChainHookRef(1) // NF_ARP_IN and NF_ARP_OUT.
+
+	deviceChains = map[nftables.TableFamily][]filterChain{
+		nftables.TableFamilyINet: {
+			newDropChain("prerouting", nftables.ChainHookPrerouting, matchDevice(expr.MetaKeyIIFNAME, deviceSetName, false)),
+			newDropChain("postrouting", nftables.ChainHookPostrouting, matchDevice(expr.MetaKeyOIFNAME, deviceSetName, false)),
+		},
+		nftables.TableFamilyARP: {
+			newDropChain("input", arpInputHook, matchDevice(expr.MetaKeyIIFNAME, deviceSetName, false)),
+			newDropChain("output", arpOutputHook, matchDevice(expr.MetaKeyOIFNAME, deviceSetName, false)),
+		},
 	}
-	return deviceChains
+	// With br_netfilter, bridged packets pass prerouting, forward and postrouting too, with the bridge as both devices.
+	linuxBridgeChains = map[nftables.TableFamily][]filterChain{
+		nftables.TableFamilyINet: {
+			newDropChain("bridge-input", nftables.ChainHookInput, matchDevice(expr.MetaKeyIIFNAME, linuxBridgeSetName, false)),
+			newDropChain("bridge-output", nftables.ChainHookOutput, matchDevice(expr.MetaKeyOIFNAME, linuxBridgeSetName, false)),
+			newDropChain("bridge-forward", nftables.ChainHookForward,
+				slices.Concat(matchDevice(expr.MetaKeyIIFNAME, linuxBridgeSetName, false), matchDevice(expr.MetaKeyOIFNAME, linuxBridgeSetName, true))),
+		},
+		nftables.TableFamilyARP: {newDropChain("bridge-input", arpInputHook, matchDevice(expr.MetaKeyIIFNAME, linuxBridgeSetName, false))},
+	}
+	tunnelChains = map[nftables.TableFamily][]filterChain{
+		nftables.TableFamilyINet: {newTunnelChain("prerouting", nftables.ChainHookPrerouting), newTunnelChain("output", nftables.ChainHookOutput)},
+	}
+)
+
+func matchDevice(key expr.MetaKey, setName string, isInverted bool) []expr.Any {
+	return []expr.Any{&expr.Meta{Key: key, Register: 1}, &expr.Lookup{SourceRegister: 1, SetName: setName, Invert: isInverted}}
+}
+
+func newDropChain(name string, hook *nftables.ChainHook, match []expr.Any) filterChain {
+	return filterChain{name, hook, devicePriority, append(match, &expr.Verdict{Kind: expr.VerdictDrop})}
+}
+
+// newTunnelChain has `udp dport 6081 notrack`. The raw priority follows reassembly, so fragments match too.
+func newTunnelChain(name string, hook *nftables.ChainHook) filterChain {
+	return filterChain{name, hook, *nftables.ChainPriorityRaw, []expr.Any{
+		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_UDP}},
+		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binary.BigEndian.AppendUint16(nil, tunnelUDPPort)},
+		&expr.Notrack{},
+	}}
+}
+
+// getRules returns the chains of each table, and the sets of device names that every table has.
+func (c filterContent) getRules() (chains map[nftables.TableFamily][]filterChain, sets map[string][]string) {
+	chains, sets = maps.Clone(tunnelChains), map[string][]string{}
+	if !c.skipsTunnelTracking {
+		chains, sets[deviceSetName] = maps.Clone(deviceChains), c.devices
+	}
+	if len(c.linuxBridges) > 0 {
+		sets[linuxBridgeSetName] = c.linuxBridges
+		for family, added := range linuxBridgeChains {
+			chains[family] = slices.Concat(chains[family], added)
+		}
+	}
+	return chains, sets
+}
+
+// listKernelDevices returns the sorted names of the kernel devices among interfaces, and behind those that have an iface-id.
+func listKernelDevices(interfaces []attachedInterface) (names []string) {
+	for _, row := range interfaces {
+		if row.isKernelDevice() {
+			names = append(names, row.Name)
+		}
+	}
+	for _, row := range listGuestInterfaces(interfaces) {
+		if row.isKernelDevice() {
+			names = append(names, row.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // setContent replaces the tables atomically, unless neither content nor any part of
@@ -81,14 +140,25 @@ func (f *hostFilter) setContent(content filterContent) (isRepair bool, err error
 	}
 	isRepair = f.generation != 0 && generation != f.generation && !reflect.DeepEqual(f.listTables(), f.listing)
 	var batch nftables.Conn
-	for family, chains := range content.getChains() {
+	families, sets := content.getRules()
+	if f.generation != 0 {
+		previousFamilies, _ := f.content.getRules()
+		for family := range previousFamilies {
+			batch.DelTable(batch.AddTable(&nftables.Table{Name: f.tableName, Family: family}))
+		}
+	}
+	for family, chains := range families {
 		table := &nftables.Table{Name: f.tableName, Family: family}
 		batch.DelTable(batch.AddTable(table)) // The deletion of an absent table would fail the batch.
 		batch.AddTable(table)
-		if content.skipsTunnelTracking {
-			addTunnelRules(&batch, table, chains)
-		} else if err := addDeviceRules(&batch, table, chains, content.devices); err != nil {
-			return false, err
+		for name, devices := range sets {
+			if err := addDeviceSet(&batch, table, name, devices); err != nil {
+				return false, err
+			}
+		}
+		for _, chain := range chains {
+			added := batch.AddChain(&nftables.Chain{Table: table, Name: chain.name, Type: nftables.ChainTypeFilter, Hooknum: chain.hook, Priority: &chain.priority})
+			batch.AddRule(&nftables.Rule{Table: table, Chain: added, Exprs: chain.expressions})
 		}
 	}
 	if err := batch.Flush(); err != nil {
@@ -103,11 +173,13 @@ func (f *hostFilter) setContent(content filterContent) (isRepair bool, err error
 // listTables returns the rules and the number of devices, to compare with another listing. What cannot be read is empty.
 func (f *hostFilter) listTables() (listing []any) {
 	var connection nftables.Conn
-	families := f.content.getChains()
+	families, sets := f.content.getRules()
 	for _, family := range slices.Sorted(maps.Keys(families)) {
 		table := &nftables.Table{Name: f.tableName, Family: family}
-		elements, _ := connection.GetSetElements(&nftables.Set{Table: table, Name: deviceSetName})
-		listing = append(listing, len(elements))
+		for _, name := range slices.Sorted(maps.Keys(sets)) {
+			elements, _ := connection.GetSetElements(&nftables.Set{Table: table, Name: name})
+			listing = append(listing, len(elements))
+		}
 		for _, chain := range families[family] {
 			rules, _ := connection.GetRules(table, &nftables.Chain{Name: chain.name})
 			listing = append(listing, rules)
@@ -116,41 +188,17 @@ func (f *hostFilter) listTables() (listing []any) {
 	return listing
 }
 
-func addRule(batch *nftables.Conn, table *nftables.Table, chain filterChain, priority *nftables.ChainPriority, expressions ...expr.Any) {
-	added := batch.AddChain(&nftables.Chain{Table: table, Name: chain.name, Type: nftables.ChainTypeFilter, Hooknum: chain.hook, Priority: priority})
-	batch.AddRule(&nftables.Rule{Table: table, Chain: added, Exprs: expressions})
-}
-
-// addTunnelRules adds `udp dport 6081 notrack`. The raw priority follows reassembly, so fragments match too.
-func addTunnelRules(batch *nftables.Conn, table *nftables.Table, chains []filterChain) {
-	for _, chain := range chains {
-		addRule(batch, table, chain, nftables.ChainPriorityRaw,
-			&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
-			&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_UDP}},
-			&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1},
-			&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binary.BigEndian.AppendUint16(nil, tunnelUDPPort)},
-			&expr.Notrack{})
-	}
-}
-
-// addDeviceRules drops the packets from and to devices.
-func addDeviceRules(batch *nftables.Conn, table *nftables.Table, chains []filterChain, devices []string) error {
+func addDeviceSet(batch *nftables.Conn, table *nftables.Table, name string, devices []string) error {
 	elements := make([]nftables.SetElement, len(devices))
 	for index, device := range devices {
 		elements[index].Key = make([]byte, unix.IFNAMSIZ)
 		copy(elements[index].Key, device)
 	}
-	set := &nftables.Set{Table: table, Name: deviceSetName, KeyType: nftables.TypeIFName, KeyByteOrder: binaryutil.NativeEndian}
+	set := &nftables.Set{Table: table, Name: name, KeyType: nftables.TypeIFName, KeyByteOrder: binaryutil.NativeEndian}
 	err := batch.AddSet(set, nil)
 	const elementsPerMessage = 1000 // A netlink attribute holds 64 KiB.
 	for chunk := range slices.Chunk(elements, elementsPerMessage) {
 		err = errors.Join(err, batch.SetAddElements(set, chunk))
-	}
-	for _, chain := range chains {
-		addRule(batch, table, chain, nftables.ChainPriorityRef(devicePriority),
-			&expr.Meta{Key: chain.device, Register: 1},
-			&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
-			&expr.Verdict{Kind: expr.VerdictDrop})
 	}
 	return err
 }

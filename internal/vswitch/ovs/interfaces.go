@@ -3,6 +3,7 @@ package ovs
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -13,7 +14,13 @@ import (
 // attachedInterface is an interface and the Port row that attaches it to a bridge.
 type attachedInterface struct {
 	*interfaceRow
-	port *portRow
+	port   *portRow
+	bridge *bridgeRow
+	// peerBridge is the bridge of a patch port's peer, and endpoints are those that the patch port leads to.
+	peerBridge string
+	endpoints  []attachedInterface
+	// idleLinuxBridge is the Linux bridge to which the interface leads, if that has no other device that is up.
+	idleLinuxBridge string
 	// isLinkStateOld means that ovs-vswitchd has not written LinkState since ovsdb-server started.
 	isLinkStateOld bool
 }
@@ -40,17 +47,47 @@ func (row *interfaceRow) lacksLinkState() bool { return row.getNumber() > 0 && r
 // isKernelDevice reports whether the host's network stack receives from the interface like from any other device.
 func (row *interfaceRow) isKernelDevice() bool { return row.Type == "" || row.Type == "system" }
 
-// isEndpoint reports whether the interface leads to a machine, as opposed to a tunnel or another bridge.
-func (row *interfaceRow) isEndpoint() bool {
-	return row.Type != "patch" && row.Options["remote_ip"] == ""
+func (row *interfaceRow) isPatch() bool { return row.Type == "patch" }
+
+// isEndpoint reports whether the interface leads to a machine, as opposed to a tunnel, another bridge or the bridge's own device.
+func (row attachedInterface) isEndpoint() bool {
+	return !row.isPatch() && row.Options["remote_ip"] == "" && row.Name != row.bridge.Name
+}
+
+// setLinkState leaves the replica's row unchanged.
+func (row *attachedInterface) setLinkState(state string) {
+	corrected := *row.interfaceRow
+	corrected.LinkState = &state
+	row.interfaceRow = &corrected
+}
+
+// explainMissingGuest returns why no guest is behind an interface that leads to another bridge, or "".
+func (row attachedInterface) explainMissingGuest() string {
+	if row.idleLinuxBridge != "" {
+		return fmt.Sprintf("interface %s leads to Linux bridge %s, which has no other device that is up", row.Name, row.idleLinuxBridge)
+	}
+	if !row.isPatch() {
+		return ""
+	}
+	cause := "it has no guest interface"
+	for _, endpoint := range row.endpoints {
+		if cause = endpoint.explainDefect(nil); cause == "" {
+			return ""
+		}
+	}
+	return fmt.Sprintf("patch port %s leads to bridge %s, but %s", row.Name, row.peerBridge, cause)
+}
+
+func (row attachedInterface) isLive() bool {
+	return row.isBindable() && !row.isDown() && row.explainMissingGuest() == ""
 }
 
 // getRank is highest for an interface that can carry traffic.
-func (row *interfaceRow) getRank() int {
+func (row attachedInterface) getRank() int {
 	switch {
 	case !row.isBindable():
 		return 0
-	case row.isDown():
+	case !row.isLive():
 		return 1
 	}
 	return 2
@@ -113,7 +150,7 @@ func (row attachedInterface) explainDefect(blockedPorts []uint32) string {
 	case row.port.IsProtected:
 		return fmt.Sprintf("interface %s has protected=true, which blocks its traffic with other protected ports", row.Name)
 	}
-	return ""
+	return row.explainMissingGuest()
 }
 
 // listPortProblems evaluates the interfaces of one port, as groupByPort orders them.
@@ -134,19 +171,25 @@ func listPortProblems(group []attachedInterface, blockedPorts []uint32) (problem
 	return problems
 }
 
-// listUnknownInterfaces describes the live endpoints of the bridge that belong to none of ports.
-func listUnknownInterfaces(bridgeName string, interfaces []attachedInterface, ports []vswitch.LocalPort) (descriptions []string) {
+// listUnknownInterfaces describes the live interfaces of the bridge that lead to machines, and belong to none of ports.
+// A patch port without an iface-id counts too, unless the agent's own patch port to a bridge of mappings replaces it.
+func listUnknownInterfaces(interfaces []attachedInterface, ports []vswitch.LocalPort, mappings map[string]string) (descriptions []string) {
 	isKnown := make(map[entry.NameHash]bool, len(ports))
 	for _, port := range ports {
 		isKnown[port.Name] = true
 	}
+	mappedBridges := slices.Collect(maps.Values(mappings))
 	for _, row := range interfaces {
 		switch {
-		case row.Name == bridgeName || !row.isEndpoint() || row.getNumber() == 0:
-		case row.getPortID() == "":
+		case row.getNumber() == 0 || row.Name == row.bridge.Name:
+		case row.getPortID() != "":
+			if !isKnown[entry.HashPortName(row.getPortID())] {
+				descriptions = append(descriptions, fmt.Sprintf("%s (iface-id %q)", row.Name, row.getPortID()))
+			}
+		case row.isEndpoint():
 			descriptions = append(descriptions, row.Name+" (no iface-id)")
-		case !isKnown[entry.HashPortName(row.getPortID())]:
-			descriptions = append(descriptions, fmt.Sprintf("%s (iface-id %q)", row.Name, row.getPortID()))
+		case !slices.Contains(mappedBridges, row.peerBridge) && slices.ContainsFunc(row.endpoints, func(endpoint attachedInterface) bool { return endpoint.getNumber() > 0 }):
+			descriptions = append(descriptions, fmt.Sprintf("%s (no iface-id; leads to bridge %s, which is not in --bridge-mappings)", row.Name, row.peerBridge))
 		}
 	}
 	return descriptions

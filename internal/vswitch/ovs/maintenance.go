@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -74,6 +75,9 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 	if hasOutage {
 		s.readKernelLinkStates(observed)
 	}
+	if link != nil && !hasOutage {
+		link.examineUpcallThreads(datapath{s.config.RunDirectory, observed.datapathType}, database, observed)
+	}
 	// A pinned bridge has been adopted before. After a reboot its guests must not reach the host while no controller answers.
 	s.maintainNetworkStack(database, bridge, isOwned || s.GetState().Fence.IsPinned(), observed)
 	if isOwned {
@@ -126,16 +130,21 @@ func (s *Switch) maintainNetworkStack(database *database, bridge *bridgeRow, may
 	change, consequence := fmt.Sprint("stop tracking the connections of UDP port ", tunnelUDPPort), "tunnel packets fill the conntrack table"
 	if datapathType == userspaceDatapath {
 		change, consequence = "close the host's network stack to the bridge's interfaces", "guests can reach the host's network stack"
-		for _, row := range observed.interfaces {
-			if row.isKernelDevice() {
-				content.devices = append(content.devices, row.Name)
-			}
-		}
+		content.devices = listKernelDevices(observed.interfaces)
 	}
 	if !mayFilter {
 		observed.setupChanges = append(observed.setupChanges, change)
 	}
 	err := runInSwitchNamespace(s.config.RunDirectory, func() error {
+		addresses, err := listAddresses()
+		content.linuxBridges = filter.content.linuxBridges // They stay closed after an error.
+		if err == nil {
+			observed.setAddresses(addresses, database, datapathType)
+			var linuxBridges []string
+			if linuxBridges, err = examineDevices(observed.interfaces, addresses); err == nil {
+				content.linuxBridges = linuxBridges
+			}
+		}
 		if mayFilter {
 			isRepair, err := filter.setContent(content)
 			if err != nil {
@@ -143,10 +152,8 @@ func (s *Switch) maintainNetworkStack(database *database, bridge *bridgeRow, may
 			} else if isRepair {
 				s.logger.Info("changed a setting", "change", "restore nftables table "+filter.tableName+", which another program had changed")
 			}
-		}
-		addresses, err := listAddresses()
-		if err == nil {
-			observed.setAddresses(addresses, database, datapathType)
+		} else if len(content.linuxBridges) > 0 {
+			observed.setupChanges = append(observed.setupChanges, "close the host's network stack to the Linux bridges "+strings.Join(content.linuxBridges, ", "))
 		}
 		return err
 	})

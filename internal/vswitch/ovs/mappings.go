@@ -60,16 +60,15 @@ func planMappings(database *database, own *bridgeRow, mappings map[string]string
 			missing[[4]string{own.Name, outward, inward, network}], missing[[4]string{name, inward, outward}] = own, bridge
 		}
 	}
-	for _, bridge := range database.listBridges() {
-		for _, row := range database.listInterfaces(bridge) {
-			patch := [4]string{bridge.Name, row.Name, row.Options["peer"], row.getPhysicalNetwork()}
-			isAgents := bridge.Name == own.Name && row.getPhysicalNetwork() != "" || row.Name == getPatchName(bridge.Name, own.Name)
-			if isAgents && missing[patch] == nil {
-				changes = append(changes, newChange("delete patch port "+row.Name,
-					newMutation("Bridge", bridge.UUID, "ports", ovsdb.MutateOperationDelete, ovsdb.UUID{GoUUID: row.port.UUID})))
-			}
-			delete(missing, patch)
+	for _, row := range database.listAllInterfaces() {
+		bridge := row.bridge
+		patch := [4]string{bridge.Name, row.Name, row.Options["peer"], row.getPhysicalNetwork()}
+		isAgents := bridge.Name == own.Name && row.getPhysicalNetwork() != "" || row.Name == getPatchName(bridge.Name, own.Name)
+		if isAgents && missing[patch] == nil {
+			changes = append(changes, newChange("delete patch port "+row.Name,
+				newMutation("Bridge", bridge.UUID, "ports", ovsdb.MutateOperationDelete, ovsdb.UUID{GoUUID: row.port.UUID})))
 		}
+		delete(missing, patch)
 	}
 	if len(changes) > 0 {
 		return changes

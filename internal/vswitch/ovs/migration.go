@@ -120,7 +120,7 @@ func (s *Switch) hasGuestLeft(slot uint16) bool {
 		return false
 	}
 	group := groupByPort(database.listInterfaces(bridge))[ports[index].Name]
-	return len(group) == 0 || !group[0].isBindable() || group[0].isDown()
+	return len(group) == 0 || !group[0].isLive()
 }
 
 // ListConnections implements responder.Datapath.

@@ -53,18 +53,20 @@ func (s *Switch) respondContinuously(ctx context.Context) {
 
 // respondToPackets returns when its connection has ended.
 func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
-	packets := make(chan *openflow.PacketIn, packetQueueLength)
+	packets := make(chan responder.Packet, packetQueueLength)
 	connection, err := openflow.DialForPackets(ctx, s.getManagementSocket(), requestTimeout, func(packet *openflow.PacketIn) {
 		// Before an adoption, the packets are for another controller.
 		if packet.Cookie&^(shardCount-1) != cookiePrefix {
 			return
 		}
-		if message := (responder.Packet{Fields: packet.Fields, Frame: packet.Frame}); responder.IsRelocationMessage(message) {
+		input := (*s.boundInterfaces.Load())[uint32(packet.Fields[flow.FieldInPort])]
+		message := responder.Packet{Fields: packet.Fields, Frame: packet.Frame, IsFromPatchPort: input != nil && input.isPatch()}
+		if responder.IsRelocationMessage(message) {
 			s.forwardRelocationMessage(message)
 			return
 		}
 		select {
-		case packets <- packet:
+		case packets <- message:
 		default: // The guest repeats its request.
 		}
 	})
@@ -85,8 +87,7 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 	wait.Signal(s.localSignal)
 	for {
 		for range len(packets) {
-			packet := <-packets
-			queue.Add(responder.Packet{Fields: packet.Fields, Frame: packet.Frame})
+			queue.Add(<-packets)
 		}
 		hasPacket := alwaysReady
 		if queue.IsEmpty() {
@@ -96,7 +97,7 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 		case <-connection.Done():
 			return
 		case packet := <-packets:
-			queue.Add(responder.Packet{Fields: packet.Fields, Frame: packet.Frame})
+			queue.Add(packet)
 		case <-hasPacket:
 			err = queue.HandleNext(handler.HandlePacket)
 		case changes := <-s.changedNeighbors:

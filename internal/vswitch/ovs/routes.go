@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -10,9 +11,12 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -28,6 +32,8 @@ type routeFindings struct {
 var (
 	tunnelDevicePattern    = regexp.MustCompile(`tunneling to (\S+) via (\S+)`)
 	datapathActionsPattern = regexp.MustCompile(`Datapath actions: (\S+)`)
+	markPattern            = regexp.MustCompile(`skb_mark\((0x[0-9a-f]+)`)
+	serviceTypePattern     = regexp.MustCompile(`set\(tunnel\([^)]*tos=(0x[0-9a-f]+)`)
 	userRoutePattern       = regexp.MustCompile(`User: (\S+) (?:MARK \d+ )?dev (\S+)`)
 )
 
@@ -104,6 +110,13 @@ func (t tunnelTracer) groupPeers(prefixes []entry.Prefix) ([][]entry.IP, error) 
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, fmt.Errorf("list the routes: %w", err)
 	}
+	rules, err := netlink.RuleList(netlink.FAMILY_V4)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) && !errors.Is(err, unix.EOPNOTSUPP) {
+		return nil, fmt.Errorf("list the routing rules: %w", err)
+	}
+	for _, rule := range rules {
+		addRoute(rule.Dst.String(), "rule", rule.Priority, rule.Table, rule.Type)
+	}
 	if t.datapath.kind == userspaceDatapath {
 		output, err := runControlCommand(t.datapath.runDirectory, "ovs/route/show")
 		if err != nil {
@@ -149,23 +162,54 @@ func (t tunnelTracer) explainDefect(peer entry.IP) (defect string, err error) {
 	case t.datapath.kind == userspaceDatapath:
 		return "", nil
 	}
-	options := &netlink.RouteGetOptions{}
-	if t.source != 0 {
-		options.SrcAddr = t.source.Addr().AsSlice()
-	}
-	routes, lookupError := netlink.RouteGetWithOptions(peer.Addr().AsSlice(), options)
-	if lookupError != nil || len(routes) == 0 {
+	actions = datapathActionsPattern.FindString(output)
+	deviceIndex, nextHop, lookupError := lookUpTunnelRoute(t.source, peer, parseActionValue(markPattern, actions), uint8(parseActionValue(serviceTypePattern, actions)))
+	if lookupError != nil {
 		return fmt.Sprint("the kernel has no route: ", lookupError), nil
 	}
-	device, err := net.InterfaceByIndex(routes[0].LinkIndex)
+	device, err := net.InterfaceByIndex(deviceIndex)
 	if err != nil {
 		return "", err
 	}
-	nextHop := peer.String()
-	if routes[0].Gw != nil {
-		nextHop = routes[0].Gw.String()
+	if device.Flags&net.FlagRunning == 0 {
+		return fmt.Sprintf("the route uses device %s, which is down", device.Name), nil
 	}
-	return t.explainDeviceDefect(device.Name, nextHop)
+	return t.explainDeviceDefect(device.Name, nextHop.String())
+}
+
+// parseActionValue returns the number that pattern captures in the datapath's actions, or 0.
+func parseActionValue(pattern *regexp.Regexp, actions string) uint32 {
+	match := pattern.FindStringSubmatch(actions)
+	if match == nil {
+		return 0
+	}
+	value, _ := strconv.ParseUint(match[1], 0, 32) // The fields have at most 32 bits.
+	return uint32(value)
+}
+
+// lookUpTunnelRoute asks the kernel with the keys that its Geneve driver uses, except for the source port.
+// netlink.RouteGetOptions lacks some of them.
+func lookUpTunnelRoute(source, peer entry.IP, mark uint32, serviceType uint8) (deviceIndex int, nextHop netip.Addr, err error) {
+	const explicitCongestionBits = 3
+	header := &nl.RtMsg{RtMsg: unix.RtMsg{Family: unix.AF_INET, Dst_len: 32, Src_len: 32, Tos: serviceType &^ explicitCongestionBits}}
+	request := nl.NewNetlinkRequest(unix.RTM_GETROUTE, 0)
+	request.AddData(header)
+	for kind, value := range map[int][]byte{
+		unix.RTA_DST: peer.Addr().AsSlice(), unix.RTA_SRC: source.Addr().AsSlice(), unix.RTA_MARK: nl.Uint32Attr(mark),
+		unix.RTA_IP_PROTO: {unix.IPPROTO_UDP}, unix.RTA_DPORT: binary.BigEndian.AppendUint16(nil, tunnelUDPPort),
+	} {
+		request.AddData(nl.NewRtAttr(kind, value))
+	}
+	replies, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE)
+	if err != nil || len(replies) == 0 {
+		return 0, nextHop, cmp.Or(err, errors.New("the reply is empty"))
+	}
+	attributes, err := nl.ParseRouteAttrAsMap(replies[0][header.Len():])
+	if err != nil || len(attributes[unix.RTA_OIF].Value) != 4 {
+		return 0, nextHop, cmp.Or(err, errors.New("the reply lacks RTA_OIF"))
+	}
+	gateway, _ := netip.AddrFromSlice(attributes[unix.RTA_GATEWAY].Value) // It is the zero value without a gateway.
+	return int(binary.NativeEndian.Uint32(attributes[unix.RTA_OIF].Value)), cmp.Or(gateway, peer.Addr()), nil
 }
 
 // explainDeviceDefect follows the ARP request for nextHop through the bridge of the route's device, if it has one.

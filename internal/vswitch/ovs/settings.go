@@ -156,17 +156,9 @@ func planTunnel(bridge *bridgeRow, interfaces []attachedInterface) []settingChan
 
 // listForeignSettingProblems reports the settings outside the bridge, which the agent does not own.
 func listForeignSettingProblems(database *database, own *bridgeRow) (problems []vswitch.Problem) {
-	if database.getRoot().OtherConfig["flow-restore-wait"] == "true" {
-		problems = append(problems, newProblem(vswitch.ScopeSwitch, "other_config:flow-restore-wait is true, so ovs-vswitchd sets up no new connection"))
-	}
-	for _, bridge := range database.listBridges() {
-		if bridge.Name == own.Name || bridge.getDatapathType() != own.getDatapathType() {
-			continue
-		}
-		for _, row := range database.listInterfaces(bridge) {
-			if row.capturesTunnelTraffic() {
-				problems = append(problems, newProblem(vswitch.ScopeTunnel, "Geneve port %s of bridge %s captures tunnel traffic on UDP port %d", row.Name, bridge.Name, tunnelUDPPort))
-			}
+	for _, row := range database.listAllInterfaces() {
+		if row.bridge.Name != own.Name && row.bridge.getDatapathType() == own.getDatapathType() && row.capturesTunnelTraffic() {
+			problems = append(problems, newProblem(vswitch.ScopeTunnel, "Geneve port %s of bridge %s captures tunnel traffic on UDP port %d", row.Name, row.bridge.Name, tunnelUDPPort))
 		}
 	}
 	return problems

@@ -193,7 +193,6 @@ func TestUnrepairableDefectsAreReported(t *testing.T) {
 			"ovs-vsctl del-br br-tun", vswitch.ScopeTunnel, "Geneve port peer of bridge br-tun"},
 		{"ovs-vsctl add-br br-other -- set Bridge br-other datapath_type=dummy -- del-port holdfast-geneve -- add-port br-other holdfast-geneve -- set Interface holdfast-geneve type=geneve options:remote_ip=flow",
 			"ovs-vsctl del-br br-other", vswitch.ScopeTunnel, "holdfast-geneve is missing"},
-		{"ovs-vsctl set Open_vSwitch . other_config:flow-restore-wait=true", "ovs-vsctl remove Open_vSwitch . other_config flow-restore-wait", vswitch.ScopeSwitch, "flow-restore-wait"},
 	} {
 		f.host.MustRun(t, "%s", defect.command)
 		f.Inspect(vswitch.Requirements{})

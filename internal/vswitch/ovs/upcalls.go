@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
 // Open vSwitch 3.1.0 counts 0 CPUs in the first 10 s after a boot. On a host with up to two, it
@@ -18,6 +19,8 @@ type upcallCheck struct {
 	firstLostCount *uint64
 	// hasForwarded ends the checks.
 	hasForwarded bool
+	// hasThreads ends examineUpcallThreads, because ovs-vswitchd withholds its threads only from its start.
+	hasThreads bool
 }
 
 // isEveryUpcallLost reports whether the datapath has never passed a packet on, has lost one since the first call, and
@@ -69,4 +72,26 @@ func (l *link) checkUpcalls(target datapath) (isEveryUpcallLost bool, err error)
 		copy(frame[12:], []byte{0x08, 0x00, 0x45, 0, 0, 20})
 		return l.SendPacket(flow.PortAgent, []flow.Action{flow.Track{Zone: flow.RegisterSlot, Table: unusedTable}}, frame)
 	})
+}
+
+// examineUpcallThreads reports a datapath for which ovs-vswitchd runs no threads, so that it handles no packet without a cached flow.
+func (l *link) examineUpcallThreads(target datapath, database *database, observed *observation) {
+	if l.upcalls.hasThreads {
+		return
+	}
+	output, err := runControlCommand(target.runDirectory, "upcall/show")
+	if err != nil {
+		observed.addProblem(vswitch.ScopeSwitch, "ovs-vswitchd does not answer: %v", err)
+		return
+	}
+	// The section of a datapath is indented or empty lines, and ends with one line for each revalidator thread.
+	l.upcalls.hasThreads = regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(target.getName()) + `:\n(( .*)?\n)* +\d+: \(keys`).MatchString(output)
+	if l.upcalls.hasThreads {
+		return
+	}
+	remedy := "restart it"
+	if value, found := database.getRoot().OtherConfig["flow-restore-wait"]; found {
+		remedy = "it has started with other_config:flow-restore-wait=" + value
+	}
+	observed.addProblem(vswitch.ScopeSwitch, "ovs-vswitchd runs no upcall thread, so it sets up no new connection; %s", remedy)
 }

@@ -35,6 +35,8 @@ type Switch interface {
 type Packet struct {
 	Fields [flow.FieldCount]uint64
 	Frame  []byte
+	// IsFromPatchPort is set if the input port is a guest's or a physical network's patch port.
+	IsFromPatchPort bool
 }
 
 func (p *Packet) getSlot() uint16    { return uint16(p.Fields[flow.RegisterSlot]) }
@@ -176,7 +178,7 @@ func (r *Responder) sendToHosts(local *localView, network uint32, tunnelIPs []en
 func (r *Responder) resumePacket(packet *Packet, table flow.Table) error {
 	actions := flow.NewResumeActions(&packet.Fields)
 	inPort := uint32(packet.Fields[flow.FieldInPort])
-	if packet.hasSharedMeter() && decodeLayer[*layers.ARP](packet.Frame) == nil {
+	if (packet.hasSharedMeter() || packet.IsFromPatchPort) && decodeLayer[*layers.ARP](packet.Frame) == nil {
 		// A patch port is unknown to the datapath, which would drop the packet when conntrack returns it.
 		inPort = flow.PortAgent
 	}
