@@ -1,6 +1,7 @@
 package packettrace
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,6 +29,30 @@ func isVirtualIP(snapshot *intent.Snapshot, network *intent.Network, ip entry.IP
 	})
 }
 
+// ListVirtualIPHolders returns the bound ports that may hold the private address of floating, if an unbound port reserves that as a virtual IP.
+func ListVirtualIPHolders(snapshot *intent.Snapshot, floating *intent.FloatingIP) []*intent.Port {
+	port, found := snapshot.FindResource(intent.KindPort, floating.Port).(*intent.Port)
+	if !found || port.Hypervisor != 0 {
+		return nil
+	}
+	address := entry.Prefix{IP: cmp.Or(floating.PortIP, port.IPs[0]), Length: 32}
+	return slices.DeleteFunc(snapshot.ListExtendedPorts(port.Network), func(holder *intent.Port) bool {
+		return holder.Hypervisor == 0 || !slices.Contains(holder.ListVirtualPrefixes(), address)
+	})
+}
+
+// explainForeignNextHop returns why the intent does not say whether a physical machine at nextHop answers source, or "".
+func explainForeignNextHop(snapshot *intent.Snapshot, providerNetwork uint32, source, nextHop entry.IP) string {
+	network := snapshot.FindResource(intent.KindNetwork, snapshot.GetID(intent.KindNetwork, providerNetwork)).(*intent.Network)
+	for _, cidr := range network.CIDRs {
+		if nextHop != 0 && cidr.Contains(source) && !cidr.Contains(nextHop) {
+			return fmt.Sprintf("The packet is for the physical network, but its next hop %s is outside %s, the CIDR of its source %s. "+
+				"It arrives only if that machine serves this CIDR too.", nextHop, cidr, source)
+		}
+	}
+	return ""
+}
+
 // explainInactiveFloatingIP returns why destination carries no traffic, if it is a floating IP in a provider network of source. Otherwise it returns "".
 func explainInactiveFloatingIP(snapshot *intent.Snapshot, source *intent.Port, destination entry.IP) string {
 	networks := []uint32{source.Network}
@@ -42,6 +67,8 @@ func explainInactiveFloatingIP(snapshot *intent.Snapshot, source *intent.Port, d
 		switch port, hasPort := snapshot.FindResource(intent.KindPort, floating.Port).(*intent.Port); {
 		case !hasPort:
 			return fmt.Sprintf("Floating IP %s has no port.", floating.ID)
+		case len(ListVirtualIPHolders(snapshot, floating)) > 0:
+			return fmt.Sprintf("Floating IP %s cannot follow the virtual IP of port %s.", floating.ID, port.ID)
 		case port.Hypervisor == 0:
 			return fmt.Sprintf("Port %s of floating IP %s is not bound to a hypervisor.", port.ID, floating.ID)
 		case snapshot.GetRouterIDByNetwork(port.Network) == "":

@@ -119,6 +119,16 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 	if reason != "" && (response.Verdict == "external" || last.Table == flow.TableResolved && response.Verdict == "dropped") {
 		response.Verdict, response.Reason = "dropped", reason
 	}
+	if response.Verdict == "external" {
+		nextHop := lastHop.nextHop
+		if response.ProviderNetwork == source.Network {
+			network := snapshot.FindResource(intent.KindNetwork, snapshot.GetID(intent.KindNetwork, source.Network)).(*intent.Network)
+			nextHop, _ = chooseNextHop(snapshot, network, packet.DestinationIP)
+		}
+		if reason := explainForeignNextHop(snapshot, response.ProviderNetwork, last.Packet.SourceIP, nextHop); reason != "" {
+			response.Verdict, response.Reason = "unknown", reason
+		}
+	}
 	return response, nil
 }
 

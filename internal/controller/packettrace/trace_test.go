@@ -49,6 +49,16 @@ func newSnapshot(t *testing.T) *intent.Snapshot {
 		newPort("client", "front", "10.0.0.8", "hv-0", "web"),
 		&holdfastv1.FloatingIP{Id: "client", Network: "public", Ip: "198.51.100.14", Port: "client"},
 		&holdfastv1.SecurityRule{Id: "https", SecurityGroup: "web", Direction: "ingress", Protocol: "tcp", PortMin: 443, PortMax: 443},
+		&holdfastv1.Network{
+			Id: "double", Tenant: "acme", Cidrs: []string{"100.64.0.0/24", "100.64.1.0/24"},
+			Provider: &holdfastv1.Provider{PhysicalNetwork: "second"}, Dhcp: &holdfastv1.DHCP{Gateway: "100.64.0.1"},
+		},
+		newPort("near", "double", "100.64.0.2", "hv-0", "web"),
+		newPort("far", "double", "100.64.1.3", "hv-0", "web"),
+		newPort("translated", "back", "10.0.1.8", "hv-1", "web"),
+		&holdfastv1.FloatingIP{Id: "far", Network: "double", Ip: "100.64.1.10", Port: "translated"},
+		newPort("reservation", "back", "10.0.1.99", ""),
+		&holdfastv1.FloatingIP{Id: "virtual", Network: "public", Ip: "198.51.100.15", Port: "reservation"},
 		&holdfastv1.Network{Id: "leased", Tenant: "acme", Cidrs: []string{"10.0.3.0/24"}, Dhcp: &holdfastv1.DHCP{
 			Gateway: "10.0.3.2", Routes: []*holdfastv1.Route{{Destination: "192.168.0.0/16", NextHop: "10.0.3.9"}},
 		}},
@@ -129,6 +139,12 @@ func TestVerdictsAndErrors(t *testing.T) {
 		newRequest("web-1", "10.0.1.99", 443):                                   "unknown: The next hop is a virtual IP",
 		newRequest("lessee", "203.0.113.1", 80):                                 "delivered: Port appliance on hv-1",
 		newRequest("lessee", "192.168.0.1", 80):                                 "no ingress rule of port tunnel",
+		newRequest("near", "203.0.113.1", 80):                                   "external: ",
+		newRequest("far", "100.64.1.99", 80):                                    "external: ",
+		newRequest("far", "203.0.113.1", 80):                                    "unknown: The packet is for the physical network, but its next hop 100.64.0.1 is outside 100.64.1.0/24",
+		newRequest("translated", "100.64.1.99", 80):                             "external: ",
+		newRequest("translated", "203.0.113.1", 80):                             "its next hop 100.64.0.1 is outside 100.64.1.0/24, the CIDR of its source 100.64.1.10",
+		newRequest("direct", "198.51.100.15", 80):                               "dropped: Floating IP virtual cannot follow the virtual IP of port reservation",
 		newRequest("absent", "db-1", 80):                                        "not_found",
 	} {
 		response, err := TracePacket(snapshot, request, computeView)
