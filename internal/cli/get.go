@@ -35,7 +35,7 @@ JSON output has one port per line.`,
 	}
 	var filter holdfastv1.ListRequest
 	flags := command.Flags()
-	flags.StringVar(&filter.Tenant, "tenant", "", "list only resources of this tenant")
+	flags.StringVar(&filter.Tenant, "tenant", "", "list only resources of this tenant; with all, also the floating IPs of its ports")
 	flags.StringVar(&filter.Network, "network", "", "list only resources in this network")
 	flags.StringVar(&filter.Hypervisor, "hypervisor", "", "list only ports that are bound to this hypervisor or migrate to it")
 	flags.StringVar(&filter.SecurityGroup, "security-group", "", "list only ports or rules of this security group")

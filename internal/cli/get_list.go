@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,11 +34,20 @@ func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest,
 	request.IncludeStatus = o.format == formatTable
 	listing := &spooledListing{}
 	defer listing.spool.reset()
+	var export *tenantExport
 	last, err := o.readListing(request, limit, func() pageHandler {
 		listing.spool.reset()
 		*listing = spooledListing{format: o.format, ranges: map[string][2]int64{}}
-		return listing.addPage
+		if filter.Kind != "" || filter.Tenant == "" {
+			return listing.addPage
+		}
+		export = &tenantExport{isListed: map[intentfile.Name]bool{}, handle: listing.addPage}
+		return export.addTenantPage
 	})
+	if err == nil && export != nil {
+		request.Kind, request.Tenant, request.Version, request.IncludeStatus = "floating_ip", "", last.Version, false
+		_, err = o.readPages(request, 0, export.addFloatingIPPage)
+	}
 	if err == nil {
 		err = listing.print(o.output, kinds)
 	}
@@ -49,6 +59,34 @@ func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest,
 		o.printNotice("no resources found")
 	}
 	return err
+}
+
+// tenantExport adds the floating IPs of a tenant's ports to its resources, because those ports cannot be
+// deleted without them. They belong to the tenant of their provider network.
+type tenantExport struct {
+	// isListed has the tenant's ports and its own floating IPs.
+	isListed map[intentfile.Name]bool
+	handle   pageHandler
+}
+
+// addTenantPage leaves the floating IPs to addFloatingIPPage.
+func (e *tenantExport) addTenantPage(page *holdfastv1.ListResponse) error {
+	var others []*holdfastv1.Resource
+	for _, resource := range page.Resources {
+		if resource.GetPort() != nil || resource.GetFloatingIp() != nil {
+			e.isListed[intentfile.GetResourceName(resource)] = true
+		}
+		if resource.GetFloatingIp() == nil {
+			others = append(others, resource)
+		}
+	}
+	return e.handle(&holdfastv1.ListResponse{Resources: others, PortStatuses: page.PortStatuses})
+}
+
+func (e *tenantExport) addFloatingIPPage(page *holdfastv1.ListResponse) error {
+	return e.handle(&holdfastv1.ListResponse{Resources: slices.DeleteFunc(page.Resources, func(resource *holdfastv1.Resource) bool {
+		return !e.isListed[intentfile.GetResourceName(resource)] && !e.isListed[intentfile.Name{Kind: "port", ID: resource.GetFloatingIp().GetPort()}]
+	})})
 }
 
 // spooledListing has the output of each kind, because List has another order of the kinds than the output.

@@ -42,14 +42,15 @@ func newImportCommand() *cobra.Command {
 		Long: `Load intent of any size. import checks the syntax and the values of every
 resource first, then sends transactions in dependency order. It is not atomic:
 a rejected transaction, as for a missing reference, stops it and leaves the
-earlier ones applied. Use apply for resources that must change together, such as
-a network's tenant with its ports. Repeating an import is safe. The version that
-get writes into a file is no precondition.`,
+earlier ones applied. After a conflict it first sends the remaining changes of
+existing resources as one transaction, because they may be valid only together.
+Repeating an import is safe. The version that get writes into a file is no
+precondition.`,
 		Example: "  holdfast get all -o yaml > intent.yaml\n  holdfast import -f intent.yaml",
 		Args:    cobra.NoArgs,
 	}
 	paths := addFileFlag(command.Flags())
-	batchSize := command.Flags().Int("batch-size", 1000, "most operations per transaction, unless a floating IP and its ports need more")
+	batchSize := command.Flags().Int("batch-size", 1000, "most operations per transaction, unless changes are valid only together")
 	var wait waitOptions
 	wait.addFlags(command.Flags(), time.Minute)
 	return defineOperatorCommand(command, operatorOptions{disableHedging: true}, func(o *operator, _ []string) error {
@@ -72,7 +73,9 @@ get writes into a file is no precondition.`,
 			return err
 		}
 		progress := newProgressBar(o.command.ErrOrStderr(), len(content.Items))
-		result, err := o.importStages(units, *batchSize, progress)
+		running := &importer{operator: o, batchSize: *batchSize, progress: progress, applied: map[*holdfastv1.Operation]bool{}}
+		err = running.importAll(units)
+		result := running.result
 		_ = progress.Clear() // Progress output is best effort.
 		if errors.Is(err, client.ErrOutcomeUnknown) {
 			return fmt.Errorf("%w\nimport stopped with at least %d of %d operations applied; on a slow link, raise --timeout or lower --batch-size",
@@ -94,6 +97,10 @@ const (
 	stageCount
 )
 
+func isReferentKind(kind string) bool {
+	return kind == "hypervisor" || kind == "network" || kind == "security_group"
+}
+
 // planImport validates each operation by itself and sorts it into its stage.
 func planImport(content intentfile.Content) (stages [stageCount][]intentfile.Item, err error) {
 	for _, request := range content.Requests {
@@ -112,7 +119,7 @@ func planImport(content intentfile.Content) (stages [stageCount][]intentfile.Ite
 	markExportedConflicts(content.Items)
 	for _, item := range content.Items {
 		name := intentfile.GetTargetName(item.Operation)
-		isReferent := name.Kind == "hypervisor" || name.Kind == "network" || name.Kind == "security_group"
+		isReferent := isReferentKind(name.Kind)
 		stage := stageDeleteDependents
 		switch isPut := item.Operation.GetPut() != nil; {
 		case isPut && isReferent:
@@ -164,30 +171,49 @@ func checkValues(items []intentfile.Item) error {
 	return nil
 }
 
-// importStages stops at the first error, but lets the transactions in flight
-// finish, so that the returned operation count lacks only those with an unknown outcome.
-func (o *operator) importStages(stages [stageCount][]importUnit, batchSize int, progress *progressbar.ProgressBar) (result writeResult, err error) {
-	var mutex sync.Mutex
-	recordBatch := func(version uint64, operationCount int) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		result.Version = max(result.Version, version)
-		result.OperationCount += operationCount
-		_ = progress.Add(operationCount) // Progress output is best effort.
+// importer sends the transactions of one import.
+type importer struct {
+	*operator
+	batchSize int
+	progress  *progressbar.ProgressBar
+	// mutex guards the next fields while transactions are in flight.
+	mutex   sync.Mutex
+	result  writeResult
+	applied map[*holdfastv1.Operation]bool
+}
+
+// applyTransaction applies items atomically, and records them.
+func (i *importer) applyTransaction(ctx context.Context, items []intentfile.Item) error {
+	response, err := i.applyDespiteOverload(ctx, items)
+	if err != nil {
+		return err
 	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, item := range items {
+		i.applied[item.Operation] = true
+	}
+	i.result.Version, i.result.OperationCount = max(i.result.Version, response.GetVersion()), len(i.applied)
+	_ = i.progress.Add(len(items)) // Progress output is best effort.
+	return nil
+}
+
+// importStages stops at the first error, but lets the transactions in flight
+// finish, so that the result's operation count lacks only those with an unknown outcome.
+func (i *importer) importStages(stages [stageCount][]importUnit) error {
 	for _, units := range stages {
-		for _, batches := range groupIndependentBatches(splitBatches(units, batchSize)) {
-			transactions, ctx := errgroup.WithContext(o.command.Context())
+		for _, batches := range groupIndependentBatches(splitBatches(units, i.batchSize)) {
+			transactions, ctx := errgroup.WithContext(i.command.Context())
 			transactions.SetLimit(importConcurrency)
 			for _, batch := range batches {
-				transactions.Go(func() error { return o.importBatch(ctx, batch, recordBatch) })
+				transactions.Go(func() error { return i.importBatch(ctx, batch) })
 			}
 			if err := transactions.Wait(); err != nil {
-				return result, err
+				return err
 			}
 		}
 	}
-	return result, nil
+	return nil
 }
 
 // groupIndependentBatches puts consecutive batches into one group if all their units have the same rank.
@@ -227,21 +253,18 @@ func splitBatches(units []importUnit, batchSize int) iter.Seq[[]importUnit] {
 
 // importBatch halves a batch that exceeds a budget, which also depends on the resources that it replaces and on
 // their referrers. It divides a unit only if that is alone. At a quota, that ends with the first operation above it.
-func (o *operator) importBatch(ctx context.Context, batch []importUnit, recordBatch func(version uint64, operationCount int)) error {
+func (i *importer) importBatch(ctx context.Context, batch []importUnit) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	items := slices.Concat(batch...)
-	response, err := o.applyDespiteOverload(ctx, items)
-	switch {
-	case err == nil:
-		recordBatch(response.GetVersion(), len(items))
-	case connect.CodeOf(err) == connect.CodeResourceExhausted && len(items) > 1:
+	err := i.applyTransaction(ctx, items)
+	if connect.CodeOf(err) == connect.CodeResourceExhausted && len(items) > 1 {
 		if len(batch) == 1 {
 			batch = []importUnit{items[:len(items)/2], items[len(items)/2:]}
 		}
-		if err = o.importBatch(ctx, batch[:len(batch)/2], recordBatch); err == nil {
-			err = o.importBatch(ctx, batch[len(batch)/2:], recordBatch)
+		if err = i.importBatch(ctx, batch[:len(batch)/2]); err == nil {
+			err = i.importBatch(ctx, batch[len(batch)/2:])
 		}
 	}
 	return err

@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+)
+
+// formatTenant exchanges the addresses of two hypervisors and of two ports if shift is 1.
+func formatTenant(tenant string, shift int) string {
+	return fmt.Sprintf(`- hypervisor: {id: hv-0, tunnel_ip: 192.0.2.%[2]d}
+- hypervisor: {id: hv-1, tunnel_ip: 192.0.2.%[3]d}
+- network: {id: web, tenant: %[1]s, cidrs: [10.0.%[4]d.0/24]}
+- security_group: {id: %[1]s, tenant: %[1]s}
+- router: {id: r, tenant: %[1]s, interfaces: [{network: web, ip: 10.0.%[4]d.254, mac: "02:00:00:00:00:ff"}]}
+- port: {id: p1, network: web, tenant: %[1]s, mac: "02:00:00:00:00:0%[2]d", ips: [10.0.%[4]d.1], hypervisor: hv-0, security_groups: [%[1]s]}
+- port: {id: p2, network: web, tenant: %[1]s, mac: "02:00:00:00:00:0%[3]d", ips: [10.0.%[4]d.2], hypervisor: hv-1}
+`, tenant, 1+shift, 2-shift, shift)
+}
+
+func TestImportAcceptsChangesThatAreValidOnlyTogether(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	runWithInput(t, running, formatTenant("red", 0), "import", "-f", "-")
+	file := formatTenant("blue", 1) + `- port: {id: p3, network: web, mac: "02:00:00:00:00:03", ips: [10.0.1.3]}
+- delete: {kind: security_group, id: red}`
+	require.Contains(t, runWithInput(t, running, file, "import", "-f", "-", "--batch-size=1"), "applied 9 operations")
+	require.Regexp(t, `(?s)web +blue.*p1 .*:02 +10.0.1.1.*p2 .*:01 +10.0.1.2.*p3 `, runWithInput(t, running, "", "get", "all", "--tenant=blue"))
+}
+
+func TestImportFindsAnExchangeAmongMoreChangesThanOneTransactionTakes(t *testing.T) {
+	t.Parallel()
+	const portCount = intent.MaxOperations + 2000
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	formatPorts := func(shift int) string {
+		var file strings.Builder
+		for index := range portCount {
+			address := index + shift*portCount
+			if index == 0 || index == portCount/2 {
+				address = (index + shift*portCount/2) % portCount
+			}
+			fmt.Fprintf(&file, "- port: {id: p%d, network: web, mac: \"02:00:00:00:%02x:%02x\"}\n", index, address/256, address%256)
+		}
+		return file.String() + "- network: {id: web, tenant: acme, cidrs: [10.0.0.0/24]}"
+	}
+	runWithInput(t, running, formatPorts(0), "import", "-f", "-")
+	runWithInput(t, running, formatPorts(1), "import", "-f", "-")
+	require.Contains(t, runWithInput(t, running, "", "get", "port", "p0"), fmt.Sprintf("02:00:00:00:%02x:%02x", portCount/2/256, portCount/2%256))
+}
+
+func TestExportOfATenantCanBeDeletedAndAppliedAgain(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	runWithInput(t, running, formatTenant("red", 0)+`- network: {id: public, tenant: operator, cidrs: [198.51.100.0/24], provider: {physical_network: internet}}
+- floating_ip: {id: used, network: public, ip: 198.51.100.10, port: p1}
+- floating_ip: {id: spare, network: public, ip: 198.51.100.11}`, "apply", "-f", "-")
+	export := runWithInput(t, running, "", "get", "all", "--tenant=red", "-o", "yaml")
+	require.NotContains(t, export, "spare")
+	runWithInput(t, running, export, "delete", "-f", "-")
+	require.Equal(t, "[]\n", runWithInput(t, running, "", "get", "all", "--tenant=red", "-o", "json"))
+	runWithInput(t, running, export, "apply", "-f", "-", "--force")
+	require.Contains(t, runWithInput(t, running, "", "get", "floating_ip", "used"), "p1")
+}

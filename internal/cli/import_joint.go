@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intentfile"
+)
+
+// This file continues an import after a conflict. Changes of existing resources can be valid only
+// together, such as a new tenant of a network and its ports, or an exchange of addresses.
+
+func isConflict(err error) bool { return connect.CodeOf(err) == connect.CodeFailedPrecondition }
+
+// selectJointItems returns the pending items that replace or delete a resource, and the creations to which those can refer.
+// Only a creation can depend on any other creation. It returns nil if no item concerns an existing resource.
+func (i *importer) selectJointItems(pending []intentfile.Item) (joint []intentfile.Item, err error) {
+	stored := map[intentfile.Name]*holdfastv1.Resource{}
+	if _, err := i.readListing(&holdfastv1.ListRequest{}, 0, func() pageHandler {
+		clear(stored)
+		return func(page *holdfastv1.ListResponse) error {
+			for _, resource := range page.Resources {
+				stored[intentfile.GetResourceName(resource)] = resource
+			}
+			return nil
+		}
+	}); err != nil {
+		return nil, err
+	}
+	var creations []intentfile.Item
+	isReferenced := map[intentfile.Name]bool{}
+	for _, item := range pending {
+		put, current := item.Operation.GetPut(), stored[intentfile.GetTargetName(item.Operation)]
+		switch {
+		case current == nil && put != nil:
+			creations = append(creations, item)
+		case current == nil, put != nil && (&holdfastv1.Resource{Kind: put.Kind}).EqualVT(&holdfastv1.Resource{Kind: current.Kind}):
+		default:
+			joint = append(joint, item)
+			isReferenced[intentfile.Name{Kind: "port", ID: put.GetFloatingIp().GetPort()}] = true
+		}
+	}
+	for _, item := range creations {
+		if name := intentfile.GetTargetName(item.Operation); joint != nil && (isReferentKind(name.Kind) || isReferenced[name]) {
+			joint = append(joint, item)
+		}
+	}
+	return joint, nil
+}
+
+// importJointly applies items in one transaction. If that exceeds a limit, it first applies those of their batches that are valid alone.
+func (i *importer) importJointly(ctx context.Context, items []intentfile.Item) error {
+	if len(items) <= intent.MaxOperations {
+		if err := i.applyTransaction(ctx, items); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			return err
+		}
+	}
+	var rejected []intentfile.Item
+	for batch := range slices.Chunk(items, i.batchSize) {
+		if err := i.importBatch(ctx, splitIntoUnits(batch)); isConflict(err) {
+			rejected = append(rejected, i.selectPending(batch)...)
+		} else if err != nil {
+			return err
+		}
+	}
+	if len(rejected) == 0 {
+		return nil
+	}
+	return i.applyTransaction(ctx, rejected)
+}
+
+func splitIntoUnits(items []intentfile.Item) (units []importUnit) {
+	for unit := range slices.Chunk(items, 1) {
+		units = append(units, unit)
+	}
+	return units
+}
+
+func (i *importer) isApplied(item intentfile.Item) bool { return i.applied[item.Operation] }
+
+func (i *importer) selectPending(items []intentfile.Item) []intentfile.Item {
+	return slices.DeleteFunc(slices.Clone(items), i.isApplied)
+}
+
+// importAll is importStages, and after a conflict importJointly and importStages for the rest.
+func (i *importer) importAll(stages [stageCount][]importUnit) error {
+	conflict := i.importStages(stages)
+	if !isConflict(conflict) {
+		return conflict
+	}
+	joint, err := i.selectJointItems(i.selectPending(slices.Concat(slices.Concat(stages[:]...)...)))
+	if err != nil || joint == nil {
+		return conflict
+	}
+	if err := i.importJointly(i.command.Context(), joint); err != nil {
+		return err
+	}
+	for stage, units := range stages {
+		stages[stage] = nil
+		for _, unit := range units {
+			if pending := i.selectPending(unit); len(pending) > 0 {
+				stages[stage] = append(stages[stage], pending)
+			}
+		}
+	}
+	return i.importStages(stages)
+}
