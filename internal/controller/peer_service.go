@@ -48,6 +48,7 @@ func (s peerService) GetReport(ctx context.Context, call *connect.Request[peerap
 		TransactionCount:   s.machine.GetStatistics().TransactionCount,
 		ApplyLatencyCounts: s.metrics.GetApplyLatencyCounts(),
 		UnreachableVoters:  s.node.ListUnreachableVoters(),
+		Refusals:           s.describeRefusals(),
 		SilentSeeds:        s.node.ListSilentSeeds(),
 	}
 	if sessionServer.Sessions > 0 {

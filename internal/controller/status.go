@@ -117,6 +117,7 @@ func (c *controller) getClusterStatus(ctx context.Context, maxListedCount int) *
 	status.Agents = summarizeAgents(markMaintenance(agents, snapshot.GetSettings()), maxListedCount)
 	status.Warnings = append(listWarnings(local, status), listSeedWarnings(reports)...)
 	c.describeMembership(status, reports)
+	status.Warnings = append(status.Warnings, listRefusalWarnings(reports)...)
 	addExpiringCertificates(status, reports, maxListedCount)
 	return status
 }

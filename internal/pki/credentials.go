@@ -36,6 +36,7 @@ type Credentials struct {
 	// agentExpiries maps a name, and callerExpiries an Identity, to an Expiry.
 	agentExpiries, callerExpiries sync.Map
 	peers                         peerTable
+	refusals                      RefusalLog
 
 	files          Files // zero for credentials issued in memory
 	reloadMutex    sync.Mutex

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -138,11 +137,7 @@ func (srv *Server) serveConnection(ctx context.Context, raw net.Conn) {
 		err = c.readFrames()
 		c.unregister()
 	}
-	// Agents close connections in the normal course of a handover.
-	var networkError net.Error
-	if !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.As(err, &networkError) {
-		srv.config.Logger.Warn("closed an agent connection", "hypervisor", c.hypervisor, "address", c.address, "error", err)
-	}
+	srv.config.Credentials.GetRefusalLog().Record(srv.config.Logger, "agent", c.address, err, "hypervisor", c.hypervisor)
 }
 
 // register authenticates the agent and welcomes it.

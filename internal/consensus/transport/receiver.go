@@ -43,7 +43,7 @@ func (t *Transport) Serve() {
 func (t *Transport) serveConnection(tlsConnection *tls.Conn) {
 	conn, err := t.performHandshake(tlsConnection)
 	if err != nil {
-		t.Logger.Debug("peer handshake failed", "address", conn.RemoteAddr(), "error", err)
+		t.Credentials.GetRefusalLog().Record(t.Logger, "peer", conn.RemoteAddr().String(), err)
 		return
 	}
 	defer conn.Close()
@@ -58,7 +58,7 @@ func (t *Transport) serveConnection(tlsConnection *tls.Conn) {
 	}
 	isRejected := errors.Is(err, errOtherCluster) || errors.Is(err, errRevoked)
 	if isRejected || errors.Is(err, errMalformedFrame) {
-		t.Logger.Warn("closing a peer connection", "peer", identity.Name, "error", err)
+		t.Credentials.GetRefusalLog().Record(t.Logger, "peer", conn.RemoteAddr().String(), err, "peer", identity.Name)
 	}
 	if isRejected {
 		_ = wait.Sleep(t.ctx, rejectionDelay)

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -44,6 +45,7 @@ func GetCaller(ctx context.Context) *Caller {
 type connectionTable struct {
 	onAuthenticated func(*Caller)
 	credentials     *pki.Credentials
+	logger          *slog.Logger
 
 	mutex sync.Mutex
 	open  map[*tls.Conn]*connection
@@ -98,6 +100,9 @@ func (t *connectionTable) recordState(raw net.Conn, state http.ConnState) {
 	t.mutex.Unlock()
 	switch {
 	case known == nil:
+	case state == http.StateClosed:
+		// Handshake returns the result of the connection's only one.
+		t.credentials.GetRefusalLog().Record(t.logger, "API", raw.RemoteAddr().String(), raw.(*tls.Conn).Handshake())
 	case state == http.StateIdle:
 		connlimit.Unprotect(raw)
 	case state == http.StateActive: // The handshake has completed.

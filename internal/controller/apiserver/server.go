@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -118,7 +119,7 @@ func New(config Config) *Server {
 	}
 	s.rejectionLimiter = rate.NewLimiter(maxUndelayedRejectionRate, maxUndelayedRejectionRate)
 	s.connections.open, s.connections.onAuthenticated = map[*tls.Conn]*connection{}, config.OnAuthenticated
-	s.connections.credentials = config.Credentials
+	s.connections.credentials, s.connections.logger = config.Credentials, config.Logger
 	s.streamContext, s.endStreams = context.WithCancel(context.Background())
 	s.revoked.Store(&map[string]bool{})
 	s.server = &http.Server{
@@ -126,7 +127,7 @@ func New(config Config) *Server {
 		TLSConfig:         config.Credentials.NewServerConfig(),
 		ConnContext:       s.connections.addConnection,
 		ConnState:         s.connections.recordState,
-		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelInfo),
+		ErrorLog:          log.New(&errorLog{logger: config.Logger, limiter: rate.NewLimiter(1, errorLogBurst)}, "", 0),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       time.Hour,

@@ -107,8 +107,10 @@ type Report struct {
 	BacklogAgeMs *uint32 `protobuf:"varint,70,opt,name=backlog_age_ms,json=backlogAgeMs,proto3,oneof" json:"backlog_age_ms,omitempty"`
 	// With include_agents: the certificates that this controller has seen and that expire soon.
 	ExpiringCertificates []*PresentedCertificate `protobuf:"bytes,80,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// One sentence for each cause for which this controller has recently refused connections.
+	Refusals      []string `protobuf:"bytes,81,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -200,6 +202,13 @@ func (x *Report) GetBacklogAgeMs() uint32 {
 func (x *Report) GetExpiringCertificates() []*PresentedCertificate {
 	if x != nil {
 		return x.ExpiringCertificates
+	}
+	return nil
+}
+
+func (x *Report) GetRefusals() []string {
+	if x != nil {
+		return x.Refusals
 	}
 	return nil
 }
@@ -1115,7 +1124,7 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x10GetReportRequest\x12%\n" +
 	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\x124\n" +
 	"\x16stopping_process_start\x18( \x01(\x03R\x14stoppingProcessStart\x12\x19\n" +
-	"\brelay_to\x18) \x01(\tR\arelayTo\"\xe0\x03\n" +
+	"\brelay_to\x18) \x01(\tR\arelayTo\"\xfc\x03\n" +
 	"\x06Report\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x120\n" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +
@@ -1125,7 +1134,8 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x12unreachable_voters\x18\x06 \x03(\tR\x11unreachableVoters\x12!\n" +
 	"\fsilent_seeds\x18< \x03(\tR\vsilentSeeds\x12)\n" +
 	"\x0ebacklog_age_ms\x18F \x01(\rH\x00R\fbacklogAgeMs\x88\x01\x01\x12^\n" +
-	"\x15expiring_certificates\x18P \x03(\v2).holdfast.peerapi.v1.PresentedCertificateR\x14expiringCertificatesB\x11\n" +
+	"\x15expiring_certificates\x18P \x03(\v2).holdfast.peerapi.v1.PresentedCertificateR\x14expiringCertificates\x12\x1a\n" +
+	"\brefusals\x18Q \x03(\tR\brefusalsB\x11\n" +
 	"\x0f_backlog_age_ms\"g\n" +
 	"\x14PresentedCertificate\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x123\n" +
