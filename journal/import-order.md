@@ -23,3 +23,15 @@
 **Test.** `TestImportReusesTheAddressesOfAFloatingIPsDeletedPort`. **Cost.** One `Get` for each such port.
 
 Deleting a large tenant needs no such order: `TestImportPutsRulesBeforeTheirPorts` also deletes the rule before its ports, within the same budget.
+
+## Changes that are valid only together
+
+`import` rejected a new tenant of a network and its ports, or an exchange of addresses, which `apply` accepts.
+
+| Option | Result |
+|---|---|
+| More kinds of units | Each rule of the intent would be written a second time in the command line. |
+| One transaction for all changes of existing resources, always | Needs a listing before every import, and makes large imports exceed the budgets. |
+| **That transaction, only after a conflict** | Chosen. It has the creations to which those changes can refer. If it exceeds a limit, its batches run alone first, and the rejected ones together. |
+
+An error is then that of `apply`. **Cost:** one listing of the whole intent after a conflict, and valid changes of existing resources can be applied before an invalid creation stops the import.

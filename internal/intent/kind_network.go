@@ -202,7 +202,7 @@ func (t *transaction) checkNetworkAddresses(current *operation) *Error {
 		return err
 	}
 	old, _ := current.Old.(*Network)
-	return t.markViolation(cmp.Or(t.checkCIDRs(network, old), t.checkDNSServers(network, old), t.checkNarrowedPairs(network, old), t.checkFormerTenant(network, old)))
+	return t.markViolation(cmp.Or(t.checkCIDRs(network, old), t.checkRouteBytes(network, old), t.checkDNSServers(network, old), t.checkNarrowedPairs(network, old), t.checkFormerTenant(network, old)))
 }
 
 // checkCIDRs also rejects a new CIDR that would reserve an address which is in use.

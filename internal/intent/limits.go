@@ -17,7 +17,8 @@ const (
 	MaxGroupsPerTenant     = entry.MaxGroupIndex
 	MaxAddressPairs        = 256
 	MaxDNSServers          = 8
-	MaxDHCPRoutes          = 24 // They fit into one DHCP option.
+	MaxDHCPRoutes          = 24
+	MaxDHCPRouteBytes      = 360 // They fit into a reply of 576 bytes with all other options.
 	MaxLabels              = 64
 	MaxLabelBytes          = 2048 // The bytes in all keys and values of one resource.
 	// MaxNumber limits the hypervisors, networks, security groups, routers and tenants, each.

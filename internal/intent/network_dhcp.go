@@ -84,6 +84,28 @@ func (p *parser) parseNextHop(path field, text string, network *Network) entry.I
 	return ip
 }
 
+// countRouteBytes returns a bound for the routes of a DHCP reply: those of n, one to the next hops in each CIDR, and two to the agent's services.
+func (n *Network) countRouteBytes() int {
+	const hostRouteBytes = 9
+	byteCount, cidrs := 2*hostRouteBytes, map[entry.Prefix]bool{}
+	for _, route := range n.DHCP.ListRoutes() {
+		cidr, _ := n.findCIDR(route.NextHop)
+		byteCount, cidrs[cidr] = byteCount+5+int(route.Destination.Length+7)/8, true
+	}
+	return byteCount + len(cidrs)*hostRouteBytes
+}
+
+// checkRouteBytes rejects, from FeatureVersion5, routes that do not fit into a reply of 576 bytes. Those of old may stay.
+func (t *transaction) checkRouteBytes(network, old *Network) *Error {
+	if network.DHCP == nil || t.GetFeatureVersion() < FeatureVersion5 {
+		return nil
+	}
+	if byteCount := network.countRouteBytes(); byteCount > MaxDHCPRouteBytes && (old == nil || old.DHCP == nil || byteCount > old.countRouteBytes()) {
+		return newConflict("dhcp.routes", len(network.DHCP.Routes), "these routes, and one to the next hops in each CIDR, take %d bytes of a DHCP reply, expected at most %d", byteCount, MaxDHCPRouteBytes)
+	}
+	return nil
+}
+
 // checkNextHop refuses ip for a floating IP or another tenant's port, which would receive the traffic of the whole network.
 func (n *Network) checkNextHop(path field, ip entry.IP) *Error {
 	if n.DHCP != nil && slices.ContainsFunc(n.DHCP.ListRoutes(), func(route entry.GuestRoute) bool { return route.NextHop == ip }) {

@@ -172,7 +172,7 @@ func (r *Responder) announcePlacements(local *localView, isTick bool) (err error
 			unconfirmed[current.Network] = unconfirmed[current.Network] || state.age <= maxConfirmationAge
 		// Only the guest knows where a migrating port is. Either hypervisor can receive for its floating IP.
 		case !port.isMigrating() || current.Network != port.network && !port.migration.IsArriving:
-			err = errors.Join(err, r.sendToProvider(current.Network, encodeARPRequest(current.Neighbor, current.IP)))
+			err = errors.Join(err, r.announceToProvider(current.Neighbor, state.age))
 		}
 	}
 	r.placements = placements

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"math"
+	"math/bits"
 	"net"
 	"slices"
 
@@ -24,10 +25,6 @@ const (
 	rebindingDelaySeconds = 60
 	// minRebindingLease is the lease from which a client's default, 7/8 of it, is later than that.
 	minRebindingLease = rebindingDelaySeconds * 8 / 3
-	// defaultMessageSize is the size of the IP packet that every client accepts. ipUDPHeaderSize is part of it.
-	defaultMessageSize, ipUDPHeaderSize = 576, 28
-	// dhcpFileSize is the size of the field that holds further options if the option overload has the value overloadsFile.
-	dhcpFileSize, overloadsFile = 128, 1
 )
 
 // lease is what DHCP tells one port. It depends only on the view, so no agent keeps a record of it.
@@ -35,6 +32,7 @@ type lease struct {
 	entry.DHCPServer
 	ip, gateway entry.IP
 	subnet      entry.Prefix
+	cidrs       guestRoutes
 	dnsServers  []byte
 	// routes has those with a next hop, the default route included.
 	routes []entry.GuestRoute
@@ -62,50 +60,78 @@ func (r *Responder) findLease(port *localPort) *lease {
 			if route.Destination.Length == 0 {
 				found.gateway = route.NextHop
 			}
-		case route.Destination.Contains(found.ip):
-			found.subnet = route.Destination
+		default:
+			found.cidrs = append(found.cidrs, route)
 		}
 	})
 	if found.LeaseSeconds == 0 {
 		return nil
 	}
+	found.subnet = found.cidrs.findCIDR(found.ip)
 	found.hasServerRoute = found.gateway == 0 && r.readLocalView().host.HasVersion4Flows
 	for _, index := range slices.Sorted(maps.Keys(dnsServers)) {
 		found.dnsServers = append(found.dnsServers, encodeIP(dnsServers[index])...)
 	}
-	slices.SortFunc(found.routes, func(a, b entry.GuestRoute) int { return cmp.Compare(a.Encode().Key, b.Encode().Key) })
+	// The default route comes first.
+	slices.SortFunc(found.routes, func(a, b entry.GuestRoute) int {
+		return cmp.Or(cmp.Compare(a.Destination.IP, b.Destination.IP), cmp.Compare(a.Destination.Length, b.Destination.Length))
+	})
 	return found
 }
 
-// encodeRoutes returns the value of the option of RFC 3442, or nil if the router option says as much.
+// encodeRoutes returns the elements of the option of RFC 3442, or nil if the router option says as much.
 // A next hop in another CIDR of the network is on the same link, and gets a route that says so.
-func (l *lease) encodeRoutes() (encoded []byte) {
-	var routes []entry.GuestRoute
-	if l.hasServerRoute {
-		routes = append(routes, entry.GuestRoute{Destination: entry.Prefix{IP: flow.FallbackServerIP, Length: 32}})
-	}
+// If those do not fit into one option, the next hops of each CIDR share one.
+func (l *lease) encodeRoutes() (encoded [][]byte) {
+	var onLink []entry.Prefix
 	for _, route := range l.routes {
-		onLink := entry.GuestRoute{Destination: entry.Prefix{IP: route.NextHop, Length: 32}}
-		if !l.subnet.Contains(route.NextHop) && !slices.Contains(routes, onLink) {
-			routes = append(routes, onLink)
+		if host := (entry.Prefix{IP: route.NextHop, Length: 32}); !l.subnet.Contains(route.NextHop) && !slices.Contains(onLink, host) {
+			onLink = append(onLink, host)
 		}
 	}
-	routes = append(routes, l.routes...)
-	if len(routes) == 1 && l.gateway != 0 {
-		return nil
+	if encoded = l.encodeRoutesWith(onLink); len(slices.Concat(encoded...)) > maxOptionSize {
+		encoded = l.encodeRoutesWith(l.mergeWithinCIDRs(onLink))
 	}
-	for _, route := range routes {
-		length := route.Destination.Length
-		encoded = slices.Concat(encoded, []byte{length}, encodeIP(route.Destination.IP)[:(length+7)/8], encodeIP(route.NextHop))
+	if len(encoded) == 1 && l.gateway != 0 {
+		return nil
 	}
 	return encoded
 }
 
-func (l *lease) appendOptions(options layers.DHCPOptions, hasLeaseTime bool) layers.DHCPOptions {
-	// An empty value has no option, and a long one has several (RFC 3396).
+// mergeWithinCIDRs returns, for each CIDR, the longest prefix that covers its hosts.
+func (l *lease) mergeWithinCIDRs(hosts []entry.Prefix) (merged []entry.Prefix) {
+	for _, host := range hosts {
+		index := slices.IndexFunc(merged, func(prefix entry.Prefix) bool { return l.cidrs.findCIDR(prefix.IP) == l.cidrs.findCIDR(host.IP) })
+		if index < 0 {
+			merged = append(merged, host)
+			continue
+		}
+		length := min(merged[index].Length, uint8(bits.LeadingZeros32(uint32(merged[index].IP^host.IP))))
+		merged[index] = entry.Prefix{IP: host.IP &^ (^entry.IP(0) >> length), Length: length}
+	}
+	return merged
+}
+
+func (l *lease) encodeRoutesWith(onLink []entry.Prefix) (encoded [][]byte) {
+	var routes []entry.GuestRoute
+	if l.hasServerRoute {
+		routes = append(routes, entry.GuestRoute{Destination: entry.Prefix{IP: flow.FallbackServerIP, Length: 32}})
+	}
+	for _, prefix := range onLink {
+		routes = append(routes, entry.GuestRoute{Destination: prefix})
+	}
+	for _, route := range append(routes, l.routes...) {
+		length := route.Destination.Length
+		encoded = append(encoded, slices.Concat([]byte{length}, encodeIP(route.Destination.IP)[:(length+7)/8], encodeIP(route.NextHop)))
+	}
+	return encoded
+}
+
+// listOptions omits the routes.
+func (l *lease) listOptions(hasLeaseTime bool) (options layers.DHCPOptions) {
 	add := func(code layers.DHCPOpt, value []byte) {
-		for part := range slices.Chunk(value, 255) {
-			options = append(options, layers.NewDHCPOption(code, part))
+		if len(value) > 0 {
+			options = append(options, layers.NewDHCPOption(code, value))
 		}
 	}
 	if hasLeaseTime {
@@ -124,7 +150,6 @@ func (l *lease) appendOptions(options layers.DHCPOptions, hasLeaseTime bool) lay
 	if l.MTU != 0 {
 		add(layers.DHCPOptInterfaceMTU, binary.BigEndian.AppendUint16(nil, l.MTU))
 	}
-	add(layers.DHCPOptClasslessStaticRoute, l.encodeRoutes())
 	return options
 }
 
@@ -135,20 +160,6 @@ func findOption(message *layers.DHCPv4, code layers.DHCPOpt) []byte {
 		}
 	}
 	return nil
-}
-
-// overloadFile moves the short options of a lease, at most 56 bytes, into the field for a file name (RFC 2132, section 9.3).
-func overloadFile(reply *layers.DHCPv4) {
-	reply.File = make([]byte, 0, dhcpFileSize)
-	reply.Options = slices.DeleteFunc(reply.Options, func(option layers.DHCPOption) bool {
-		isMoved := slices.Contains([]layers.DHCPOpt{layers.DHCPOptT1, layers.DHCPOptT2, layers.DHCPOptRouter, layers.DHCPOptDNS, layers.DHCPOptInterfaceMTU}, option.Type)
-		if isMoved {
-			reply.File = append(append(reply.File, byte(option.Type), option.Length), option.Data...)
-		}
-		return isMoved
-	})
-	reply.File = append(reply.File, byte(layers.DHCPOptEnd))
-	reply.Options = append(reply.Options, layers.NewDHCPOption(layers.DHCPOptExtOptions, []byte{overloadsFile}))
 }
 
 // answerDHCP follows RFC 2131, sections 4.1 and 4.3. A release or a decline changes nothing.
@@ -188,15 +199,13 @@ func (r *Responder) answerDHCP(packet *Packet) error {
 	if clientID := findOption(request, layers.DHCPOptClientID); clientID != nil { // RFC 6842.
 		reply.Options = append(reply.Options, layers.NewDHCPOption(layers.DHCPOptClientID, clientID))
 	}
-	if replyType != layers.DHCPMsgTypeNak {
-		reply.Options = offered.appendOptions(reply.Options, assignedIP != 0)
-	}
 	maxSize := defaultMessageSize
 	if stated := findOption(request, layers.DHCPOptMaxMessageSize); len(stated) == 2 {
 		maxSize = max(maxSize, int(binary.BigEndian.Uint16(stated)))
 	}
-	if ipUDPHeaderSize+int(reply.Len()) > maxSize {
-		overloadFile(reply)
+	if replyType != layers.DHCPMsgTypeNak {
+		// The reply is not fragmented, so it must also fit the link.
+		packOptions(reply, offered.listOptions(assignedIP != 0), offered.encodeRoutes(), min(maxSize, cmp.Or(int(offered.MTU), maxSize)))
 	}
 	destinationMAC, destinationIP := port.interfaceMAC, cmp.Or(clientIP, assignedIP)
 	if destinationIP == 0 || clientIP == 0 && request.Flags&dhcpBroadcastFlag != 0 {

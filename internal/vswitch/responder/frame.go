@@ -55,10 +55,19 @@ func newIPHeader(source, destination entry.IP, protocol layers.IPProtocol) *laye
 
 // encodeARPRequest returns a broadcast. If target is the sender's IP, it is an announcement.
 func encodeARPRequest(sender Neighbor, target entry.IP) []byte {
-	return encodeFrame(sender.MAC, broadcastMAC, layers.EthernetTypeARP, &layers.ARP{
+	return encodeDirectedARPRequest(sender, Neighbor{IP: target}, broadcastMAC)
+}
+
+// encodePlacementAnnouncement returns an announcement whose target MAC, which ARP ignores in a request, tells the switches that an agent has sent it.
+func encodePlacementAnnouncement(address Neighbor, destination entry.MAC) []byte {
+	return encodeDirectedARPRequest(address, Neighbor{IP: address.IP, MAC: agentMAC}, destination)
+}
+
+func encodeDirectedARPRequest(sender, target Neighbor, destination entry.MAC) []byte {
+	return encodeFrame(sender.MAC, destination, layers.EthernetTypeARP, &layers.ARP{
 		AddrType: layers.LinkTypeEthernet, Protocol: layers.EthernetTypeIPv4, Operation: layers.ARPRequest,
 		SourceHwAddress: sender.MAC.AsSlice(), SourceProtAddress: encodeIP(sender.IP),
-		DstHwAddress: entry.MAC(0).AsSlice(), DstProtAddress: encodeIP(target),
+		DstHwAddress: target.MAC.AsSlice(), DstProtAddress: encodeIP(target.IP),
 	})
 }
 

@@ -33,6 +33,11 @@ const (
 type learnedFlow struct {
 	macs []entry.MAC
 	age  int
+	// questionCount is the number of requests to the holder since its last answer.
+	questionCount int
+	// packetCount is the switch's counter, which has not changed for idleAge ticks.
+	packetCount uint64
+	idleAge     int
 }
 
 // query is an open question for the holder of an address.
@@ -58,7 +63,7 @@ func (r *Responder) getLearned(network uint32) map[flow.LearnedKey]*learnedFlow 
 func (r *Responder) putLearned(key flow.LearnedKey, macs ...entry.MAC) (isChanged bool, err error) {
 	flows := r.getLearned(key.Network)
 	if existing := flows[key]; existing != nil && slices.Equal(existing.macs, macs) {
-		existing.age = 0
+		existing.age, existing.questionCount = 0, 0
 		return false, nil
 	}
 	if flows[key] == nil && len(flows) >= maxLearnedPerNetwork {
@@ -87,7 +92,7 @@ func (r *Responder) adoptLearned(rules []flow.Rule) {
 	for _, rule := range rules {
 		// Announcements may have been missed, so the next tick asks again, and no probe is answered from the flow.
 		if key, macs := flow.ParseLearned(rule); (len(macs) > 0 || key.IP == flow.VRRPGroup) && r.learned[key.Network][key] == nil {
-			r.getLearned(key.Network)[key] = &learnedFlow{macs, 2*refreshAge - 1}
+			r.getLearned(key.Network)[key] = &learnedFlow{macs: macs, age: 2*refreshAge - 1}
 		}
 	}
 }
@@ -105,11 +110,12 @@ func (r *Responder) mayNeedLearned(local *localView) bool {
 
 // repairLearned undoes what another program has changed, and adopts the flows that it has restored. The flow monitor omits both.
 func (r *Responder) repairLearned() error {
-	rules, err := r.target.ListLearned()
+	rules, packetCounts, err := r.target.ListLearnedWithUse()
 	if err != nil {
 		return err
 	}
 	r.adoptLearned(rules)
+	r.recordUse(packetCounts)
 	installed := make(map[flow.LearnedKey][]flow.Action, len(rules))
 	for _, rule := range rules {
 		key, _ := flow.ParseLearned(rule)
@@ -170,7 +176,7 @@ func (r *Responder) resolveNextHop(packet *Packet) error {
 		return r.probeLocalCandidates(local, network, key)
 	default:
 		r.getQuery(key).packets = []*Packet{packet}
-		return r.askForHolder(local, network, key)
+		return r.askForHolder(local, network, key, broadcastMAC)
 	}
 	delete(r.learned[key.Network], key)
 	if _, err := r.putLearned(key, macs...); err != nil {
@@ -186,8 +192,8 @@ func (r *Responder) getQuery(key flow.LearnedKey) *query {
 	return r.queries[key]
 }
 
-// askForHolder sends ARP requests to the candidates, and to the physical network if a floating IP needs the answer.
-func (r *Responder) askForHolder(local *localView, network *networkView, key flow.LearnedKey) error {
+// askForHolder sends ARP requests to the candidates, and to destination on the physical network if a floating IP needs the answer.
+func (r *Responder) askForHolder(local *localView, network *networkView, key flow.LearnedKey, destination entry.MAC) error {
 	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToHosts(local, key.Network, network.listCandidateHosts(key.IP), encodeProbe(key.IP)))
 	// A router may ignore a sender outside its subnet. The longest common prefix selects one in the same CIDR, if there is one.
 	var sender entry.FloatingIP
@@ -199,7 +205,12 @@ func (r *Responder) askForHolder(local *localView, network *networkView, key flo
 	if sender.IP == 0 || !isUnicast(key.IP) {
 		return err
 	}
-	return errors.Join(err, r.sendToProvider(key.Network, encodeARPRequest(getFloatingNeighbor(sender), key.IP)))
+	err = errors.Join(err, r.sendToProvider(key.Network, encodeDirectedARPRequest(getFloatingNeighbor(sender), Neighbor{IP: key.IP}, destination)))
+	if routes := r.readGuestRoutes(key.Network); routes.isNextHop(key.IP) && routes.findCIDR(key.IP) != routes.findCIDR(sender.IP) {
+		// Such a router still answers a request without a sender IP (RFC 5227).
+		err = errors.Join(err, r.sendToProvider(key.Network, encodeDirectedARPRequest(Neighbor{MAC: getFloatingNeighbor(sender).MAC}, Neighbor{IP: key.IP}, destination)))
+	}
+	return err
 }
 
 // refreshLearned advances all ages.
@@ -211,13 +222,13 @@ func (r *Responder) refreshLearned(local *localView) (err error) {
 			delete(r.queries, key)
 		} else if len(pending.packets) > 0 && repeatedCounts[key.Network] < maxRepeatedQueries {
 			repeatedCounts[key.Network]++
-			err = errors.Join(err, r.askForHolder(local, r.readNetworkView(key.Network), key))
+			err = errors.Join(err, r.askForHolder(local, r.readNetworkView(key.Network), key, broadcastMAC))
 		}
 	}
 	for number, flows := range r.learned {
 		network := r.readNetworkView(number)
 		for key, learned := range flows {
-			learned.age++
+			learned.age, learned.idleAge = learned.age+1, learned.idleAge+1
 			err = errors.Join(err, r.refreshFlow(local, network, key, learned))
 		}
 		if len(flows) == 0 {
@@ -263,7 +274,7 @@ func (r *Responder) refreshFlow(local *localView, network *networkView, key flow
 		// The floating IP is gone, and a pair can have its address again.
 	case network.isCandidate(key.IP, learned.macs[0]), local.isProvider(key.Network) && local.mayBeHolder(network, Neighbor{key.Network, key.IP, learned.macs[0]}):
 		if isRefreshDue(learned.age) {
-			return r.askForHolder(local, network, key)
+			return r.confirmHolder(local, network, key, learned)
 		}
 		return nil
 	}

@@ -67,7 +67,7 @@ func TestChangedVLANIsAnnouncedAndForgetsNextHops(t *testing.T) {
 	f.addRecord(entry.PartitionServices, entry.Provider{VLAN: 100}.Encode())
 	f.frames = nil
 	require.NoError(t, f.HandleWrite(nil))
-	require.Equal(t, [][]byte{encodeARPRequest(Neighbor{1, localIP, localMAC}, localIP)}, f.frames)
+	require.Equal(t, [][]byte{encodePlacementAnnouncement(Neighbor{1, localIP, localMAC}, broadcastMAC)}, f.frames)
 	require.Empty(t, f.flows)
 }
 

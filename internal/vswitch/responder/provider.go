@@ -2,16 +2,21 @@ package responder
 
 import (
 	"errors"
+	"maps"
 
 	"github.com/gopacket/gopacket/layers"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
 // learnFromProvider updates only the addresses that a floating IP has needed. It passes announcements on to the network's local ports.
 func (r *Responder) learnFromProvider(packet *Packet) (err error) {
 	sender, target := decodeARP(packet.getNetwork(), packet.Frame)
 	key := getKey(sender)
+	if _, isNextHop := r.nextHopMACs[key]; isNextHop {
+		r.nextHopMACs[key] = sender.MAC
+	}
 	isNeeded := r.learned[key.Network][key] != nil || r.queries[key] != nil
 	if !isUnicast(sender.IP) || !isNeeded && target != sender.IP {
 		return nil
@@ -48,6 +53,7 @@ func (r *Responder) forgetFormerSegments(local *localView) (err error) {
 		if !isKnown || former.PhysicalNetwork == segment.PhysicalNetwork && former.VLAN == segment.VLAN {
 			continue
 		}
+		maps.DeleteFunc(r.nextHopMACs, func(key flow.LearnedKey, _ entry.MAC) bool { return key.Network == number })
 		network := r.readNetworkView(number)
 		for key, learned := range r.learned[number] {
 			if key.Slot == 0 && !network.isCandidate(key.IP, learned.macs[0]) {

@@ -305,7 +305,7 @@ func TestTruncatedRelocationMessageIsIgnored(t *testing.T) {
 	require.NoError(t, sender.sendMessage([]entry.IP{formerHost}, relocationMessage{portIdentity{1, localMAC, 7}, 1, 0, receiver.connections[:1]}))
 	packet := receiver.received[0]
 	for length := range len(packet.Frame) {
-		if truncated := (Packet{packet.Fields, slices.Clone(packet.Frame[:length])}); IsRelocationMessage(truncated) {
+		if truncated := (Packet{Fields: packet.Fields, Frame: slices.Clone(packet.Frame[:length])}); IsRelocationMessage(truncated) {
 			require.NoError(t, receiver.HandlePacket(truncated, time.Now()))
 		}
 	}

@@ -27,8 +27,8 @@ type Switch interface {
 	// PutLearned and DeleteLearned write the flow of a flow.LearnedKey.
 	PutLearned(rule flow.Rule) error
 	DeleteLearned(rule flow.Rule) error
-	// ListLearned returns those flows, without any that a flow.Rule cannot express.
-	ListLearned() ([]flow.Rule, error)
+	// ListLearnedWithUse returns those flows, without any that a flow.Rule cannot express, and the packets that each has matched.
+	ListLearnedWithUse() (rules []flow.Rule, packetCounts map[flow.LearnedKey]uint64, err error)
 }
 
 // Packet is a frame that a flow has sent to flow.PortAgent, with its input port and pipeline fields.
@@ -71,6 +71,8 @@ type Responder struct {
 	ownAnswerTicks map[flow.LearnedKey]int
 	// isAnsweredByPortMAC has the own IPs for which a guest has answered askForOwnIP since the last tick.
 	isAnsweredByPortMAC map[flow.LearnedKey]bool
+	// nextHopMACs has the last known MAC, or 0, of each next hop of the provider networks.
+	nextHopMACs map[flow.LearnedKey]entry.MAC
 	// segments has the provider networks as they were last seen.
 	segments  map[uint32]entry.Provider
 	tickCount int
@@ -100,6 +102,7 @@ func (r *Responder) Tick() error {
 	var err error
 	r.tickCount++
 	r.expireOwnAnswers()
+	r.trackNextHops(local)
 	if r.tickCount%repairInterval == 0 && r.mayNeedLearned(local) {
 		err = r.repairLearned()
 	}

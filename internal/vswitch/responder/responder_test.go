@@ -25,9 +25,10 @@ var virtualKey = flow.LearnedKey{Network: 1, IP: virtualIP}
 // fixture is the switch of its Responder.
 type fixture struct {
 	*Responder
-	records []entry.Record
-	frames  [][]byte
-	flows   map[flow.LearnedKey][]entry.MAC
+	records      []entry.Record
+	frames       [][]byte
+	flows        map[flow.LearnedKey][]entry.MAC
+	packetCounts map[flow.LearnedKey]uint64
 }
 
 func (f *fixture) SendPacket(_ uint32, _ []flow.Action, frame []byte) error {
@@ -47,11 +48,11 @@ func (f *fixture) DeleteLearned(rule flow.Rule) error {
 	return nil
 }
 
-func (f *fixture) ListLearned() (rules []flow.Rule, err error) {
+func (f *fixture) ListLearnedWithUse() (rules []flow.Rule, packetCounts map[flow.LearnedKey]uint64, err error) {
 	for key, macs := range f.flows {
 		rules = append(rules, key.NewRule(macs))
 	}
-	return rules, nil
+	return rules, f.packetCounts, nil
 }
 
 func (f *fixture) readRecords(isSelected func(entry.PartitionID) bool, visit func(entry.Record)) {
@@ -93,12 +94,12 @@ func (f *fixture) exchange(t *testing.T, request flow.Request, frame []byte) [][
 	return f.frames
 }
 
-func encodeDHCPRequest(messageType layers.DHCPMsgType, mac entry.MAC, clientIP entry.IP) []byte {
+func encodeDHCPRequest(messageType layers.DHCPMsgType, mac entry.MAC, clientIP entry.IP, options ...layers.DHCPOption) []byte {
 	header, datagram := newIPHeader(clientIP, gatewayIP, layers.IPProtocolUDP), &layers.UDP{SrcPort: dhcpClientPort, DstPort: dhcpServerPort}
 	_ = datagram.SetNetworkLayerForChecksum(header)
 	return encodeFrame(mac, routerMAC, layers.EthernetTypeIPv4, header, datagram, &layers.DHCPv4{
 		Operation: layers.DHCPOpRequest, HardwareType: layers.LinkTypeEthernet, ClientHWAddr: mac.AsSlice(), ClientIP: encodeIP(clientIP),
-		Options: layers.DHCPOptions{layers.NewDHCPOption(layers.DHCPOptMessageType, []byte{byte(messageType)})},
+		Options: append(options, layers.NewDHCPOption(layers.DHCPOptMessageType, []byte{byte(messageType)})),
 	})
 }
 
@@ -126,7 +127,7 @@ func TestDHCPRenewals(t *testing.T) {
 
 func TestGatewayInAnotherCIDRGetsARoute(t *testing.T) {
 	offered := lease{gateway: gatewayIP, subnet: entry.Prefix{IP: 0x0a000100, Length: 24}, routes: []entry.GuestRoute{{NextHop: gatewayIP}}}
-	require.Equal(t, []byte{32, 10, 0, 0, 1, 0, 0, 0, 0, 0, 10, 0, 0, 1}, offered.encodeRoutes())
+	require.Equal(t, []byte{32, 10, 0, 0, 1, 0, 0, 0, 0, 0, 10, 0, 0, 1}, slices.Concat(offered.encodeRoutes()...))
 }
 
 func TestLearnedHolderFollowsAnnouncementsAndTheView(t *testing.T) {

@@ -63,14 +63,33 @@ func (c *Connection) ListValidLearned() (rules []flow.Rule, hasInvalid bool, err
 }
 
 // ListLearned returns the rules that PutLearned has written on any connection.
-func (c *Connection) ListLearned() (rules []flow.Rule, err error) {
-	flows, err := c.DumpFlows(learnedCookie, math.MaxUint64)
-	for _, current := range flows {
-		if rule, isExact := current.decodeRule(); isExact && current.IsLearned() {
-			rules = append(rules, rule)
+func (c *Connection) ListLearned() ([]flow.Rule, error) {
+	rules, _, err := c.ListLearnedWithUse()
+	return rules, err
+}
+
+// ListLearnedWithUse is ListLearned, with the number of packets that each rule has matched.
+func (c *Connection) ListLearnedWithUse() (rules []flow.Rule, packetCounts map[flow.LearnedKey]uint64, err error) {
+	replies, err := c.call(typeMultipartRequest, newFlowQuery(multipartFlow, learnedCookie, math.MaxUint64))
+	if err != nil {
+		return nil, nil, err
+	}
+	packetCounts = map[flow.LearnedKey]uint64{}
+	for _, body := range replies {
+		flows, err := appendFlowStatistics(nil, body)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, current := range flows {
+			const packetCountOffset = 32 // In struct ofp_flow_stats, which starts with its length.
+			if rule, isExact := current.decodeRule(); isExact && current.IsLearned() {
+				key, _ := flow.ParseLearned(rule)
+				rules, packetCounts[key] = append(rules, rule), wire.Uint64(body[packetCountOffset:])
+			}
+			body = body[wire.Uint16(body):]
 		}
 	}
-	return rules, err
+	return rules, packetCounts, nil
 }
 
 // TakeLearnedChange reports whether the flow monitor has shown, since the last call, that another
