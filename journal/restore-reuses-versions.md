@@ -6,8 +6,18 @@
 
 **Fix.** From feature version 4 the log continues at least 2^40 above the backup. The distance comes from the new cluster ID, so all founders agree, and two restores of one backup start far apart with high probability. Resources keep their versions. A watch from a lost version finds it compacted, and `WaitForVersion` refuses the versions that a restore has skipped. The first fix kept only the last restore's range, so that a wait succeeded for a version lost two restores ago, as another tester, a model, showed (`TestWaitRefusesAVersionThatAnEarlierRestoreHasLost`).
 
-**Open.** An earlier release can restore a backup from below feature version 4 on another founder, and the two would start at different indexes, so such a restore skips nothing. A forced quorum keeps its log, whose indexes are consecutive. Skipping there needs an offline replay into a new checkpoint, which was judged too large a change to the recovery path, and was not tried. In both cases a watch with `history_id` is still safe.
+**Below feature version 4.** Release 4 skips nothing for such a backup, so founders of two releases would start at different indexes. The restore now skips there too, and derives another suffix of the cluster ID, so that those founders form no cluster.
 
-**Tests.** `TestRestoreReusesNoVersion` and `TestRestoreOfAnEmptyBackupReusesNoVersion`. `TestRestoreBelowFeatureVersion4ReusesNoVersion` and `TestForcedQuorumReusesNoVersion` are expected to fail.
+**A forced quorum** kept its log, whose indexes are consecutive.
 
-**Cost.** Versions have 13 or more digits after a restore. The replicated settings have one range for each restore.
+| Option | Result |
+|---|---|
+| A replicated offset between index and version | Every user of a version would have to convert it. |
+| Empty entries | 2^40 of them. |
+| **Replay the log offline, and write a checkpoint at a higher index** | Chosen. It is the state after a received checkpoint, so the recovery path has no new case. The checkpoint precedes the one atomic write of the log. |
+
+Entries above the stored commit index keep their indexes, because they may have been acknowledged, and later ones can have their versions as preconditions. If a lost leader had replaced them, a wait for such a version still succeeds.
+
+**Tests.** `TestRestoreReusesNoVersion`, `TestRestoreOfAnEmptyBackupReusesNoVersion`, `TestRestoreBelowFeatureVersion4ReusesNoVersion` and `TestForcedQuorumReusesNoVersion`.
+
+**Cost.** Versions have 13 or more digits after a restore or a forced quorum, and every watcher lists again. The replicated settings have one range for each restore.

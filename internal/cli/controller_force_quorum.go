@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/statemachine"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
@@ -46,6 +47,7 @@ Afterwards stop all others, start them with empty data directories, and run
 			if err != nil {
 				return err
 			}
+			options.Machine = statemachine.New()
 			options.DialerAdapter = sockets.GetNetwork(command.Context()).AdaptDialer
 			silentNames, err := consensus.ForceQuorum(dataDirectory, options)
 			switch {

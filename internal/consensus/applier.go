@@ -114,14 +114,21 @@ func (a *applier) runTask(task replica.Task) error {
 	return nil
 }
 
-func (a *applier) applyEntries(task replica.Task) error {
-	for _, stored := range task.Entries {
+func appendDecodedEntries(entries []Entry, storedEntries []*raftpb.Entry) []Entry {
+	for _, stored := range storedEntries {
 		entry := Entry{Index: stored.GetIndex(), Term: stored.GetTerm()}
 		if decoded := schema.MustDecodeEntry(stored); decoded.Command != nil {
 			entry.Time, entry.Command = time.Unix(0, decoded.UnixNano), decoded.Command
 			entry.Nonce, entry.Sequence = decoded.Nonce, decoded.Sequence
 		}
-		a.entries = append(a.entries, entry)
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+func (a *applier) applyEntries(task replica.Task) error {
+	a.entries = appendDecodedEntries(a.entries, task.Entries)
+	for _, stored := range task.Entries {
 		a.logBytes += int64(len(stored.Data)) + entryOverheadBytes
 	}
 	a.lastEntry = nil // If Apply panics, the state is not that of any entry.

@@ -38,6 +38,8 @@ type ForceOptions struct {
 	LostNames []string
 	// Command, if set, is committed as the first entry of the new incarnation.
 	Command []byte
+	// Machine, if set, must be empty. The new incarnation then starts from its checkpoint, and reuses no index of a lost entry.
+	Machine SkippingMachine
 }
 
 // ForceQuorum makes the stopped member that owns the data directory the only voter
@@ -73,7 +75,10 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 				return nil, fmt.Errorf("%w: %s is its leader", ErrHasQuorum, report.Name)
 			}
 		}
-		return write, replica.CheckBestLog(directory.disk, reports, options.LostNames)
+		if err := replica.CheckBestLog(directory.disk, reports, options.LostNames); err != nil || options.Machine == nil {
+			return write, err
+		}
+		return write, directory.skipIndexes(write, options.Machine)
 	})
 	if errors.Is(err, errUnknownRewrite) {
 		err = fmt.Errorf("%w; repeat the command here with a new cluster ID, or never start a controller on %s if you force the quorum elsewhere", err, dataDirectoryPath)

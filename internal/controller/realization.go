@@ -57,7 +57,7 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 		return nil, newError(connect.CodeInvalidArgument, "version is %d, expected 1 to the current version %d", request.Version, snapshot.GetVersion())
 	}
 	if skipped := snapshot.GetSettings().FindSkippedVersions(request.Version); skipped != nil {
-		return nil, newError(connect.CodeOutOfRange, "version %d is lost: the cluster has been restored since from a backup of version %d", request.Version, skipped.BackupVersion)
+		return nil, newError(connect.CodeOutOfRange, "version %d is lost: a restore or a forced quorum has returned the cluster to version %d", request.Version, skipped.BackupVersion)
 	}
 	if err := s.limits.waitGate.EnterUntilResponse(ctx); err != nil {
 		return nil, err

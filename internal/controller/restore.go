@@ -34,27 +34,18 @@ func Restore(dataDirectory string, options consensus.CreateOptions, file []byte)
 	state.BeginIncarnation()
 	state.AssumeEarlierAgents()
 	digest := sha256.Sum256(file)
-	options.ClusterID = fmt.Sprintf("%s-%x", options.ClusterID, digest[:4])
-	options.CheckpointIndex = state.GetVersion()
-	// Below FeatureVersion4 another founding member may be restored by an earlier release, which skips no version.
-	if state.Snapshot().GetFeatureVersion() >= intent.FeatureVersion4 {
-		options.CheckpointIndex += computeVersionGap(options.ClusterID)
-		state.RecordSkippedVersions(options.CheckpointIndex)
+	if state.Snapshot().GetFeatureVersion() < intent.FeatureVersion4 {
+		// Release 4 skips no version for such a backup, so a member that it has restored must not join this log.
+		digest = sha256.Sum256(digest[:])
 	}
+	options.ClusterID = fmt.Sprintf("%s-%x", options.ClusterID, digest[:4])
+	// Every founding member must compute the same index.
+	seed := sha256.Sum256([]byte(options.ClusterID))
+	options.CheckpointIndex = state.SkipVersions(state.GetVersion(), binary.BigEndian.Uint64(seed[:]))
 	var encoded bytes.Buffer
 	if _, err := state.Snapshot().WriteTo(&encoded); err != nil {
 		return "", header, err
 	}
 	options.Checkpoint = &encoded
 	return options.ClusterID, header, consensus.Create(dataDirectory, options)
-}
-
-// computeVersionGap returns how far above its backup the incarnation clusterID starts. Every founding member must compute the same value.
-//
-// Clients still hold versions of the discarded log, and of other restores of that backup, and must not find them again. minGap is
-// 17 years of 2,000 changes/s. gapRange lets 480 successive restores stay below 2^53, up to which a metric or a JSON number is exact.
-func computeVersionGap(clusterID string) uint64 {
-	const minGap, gapRange = 1 << 40, 1 << 44
-	digest := sha256.Sum256([]byte(clusterID))
-	return minGap + binary.BigEndian.Uint64(digest[:])%gapRange
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
@@ -132,27 +131,28 @@ func requireRestoreReusesNoVersion(t *testing.T, featureVersion uint32) {
 }
 
 func TestRestoreBelowFeatureVersion4ReusesNoVersion(t *testing.T) {
-	knownbug.ExpectFailure(t, "a lost version is used again", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		requireRestoreReusesNoVersion(t, intent.FeatureVersion3)
-	})
+	clustertest.RunInParallel(t)
+	requireRestoreReusesNoVersion(t, intent.FeatureVersion3)
 }
 
 func TestForcedQuorumReusesNoVersion(t *testing.T) {
-	knownbug.ExpectFailure(t, "a lost version is used again", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion4})
-		controller, oldDirectory := f.Controllers[0], filepath.Join(t.TempDir(), "old")
-		f.apply(putNetwork("kept", "10.0.0.0/24"))
-		controller.Kill()
-		f.requireNoError(os.CopyFS(oldDirectory, os.DirFS(controller.DataDirectory)))
-		f.startControllers(controller)
-		lostVersion := f.writeLostVersions()
-		f.requireNoError(controller.WipeDisk())
-		f.requireNoError(os.CopyFS(controller.DataDirectory, os.DirFS(oldDirectory)))
-		f.requireNoError(f.runHoldfast("controller", "force-quorum", "--data-directory", controller.DataDirectory, "--cluster-id", "forced", "--accept-data-loss"))
-		f.startControllers(controller)
-		f.requireNoError(f.WaitUntilReady(f.ctx))
-		f.requireUnknownVersion(lostVersion)
-	})
+	clustertest.RunInParallel(t)
+	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion4})
+	controller, oldDirectory := f.Controllers[0], filepath.Join(t.TempDir(), "old")
+	keptVersion := f.apply(putNetwork("kept", "10.0.0.0/24"))
+	controller.Kill()
+	f.requireNoError(os.CopyFS(oldDirectory, os.DirFS(controller.DataDirectory)))
+	f.startControllers(controller)
+	lostVersion := f.writeLostVersions()
+	f.requireNoError(controller.WipeDisk())
+	f.requireNoError(os.CopyFS(controller.DataDirectory, os.DirFS(oldDirectory)))
+	f.requireNoError(f.runHoldfast("controller", "force-quorum", "--data-directory", controller.DataDirectory, "--cluster-id", "forced", "--accept-data-loss"))
+	f.startControllers(controller)
+	f.requireNoError(f.WaitUntilReady(f.ctx))
+	f.requireUnknownVersion(lostVersion)
+	require.ErrorContains(t, f.getWaitError(lostVersion), "is lost")
+	require.NoError(t, f.getWaitError(keptVersion))
+	unchanged := putNetwork("kept", "10.0.0.0/24")
+	unchanged.ExpectedVersion = &keptVersion
+	f.apply(unchanged)
 }
