@@ -8,5 +8,9 @@ import (
 func (m *Machine) SkipIndexes(lastKeptIndex uint64) (checkpointIndex uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.state.SkipVersions(lastKeptIndex, rand.Uint64())
+	checkpointIndex = m.state.SkipVersions(lastKeptIndex, rand.Uint64())
+	// A switch can hold any of the lost versions.
+	m.incarnationVersion.Store(checkpointIndex)
+	m.Removals.BeginIncarnation(checkpointIndex)
+	return checkpointIndex
 }
