@@ -10,10 +10,12 @@ const (
 	OptionPackedFlags PipelineOptions = 1 << 0
 	// OptionUnroutableDropped keeps routers and floating IPs from forwarding link-local and similar addresses.
 	OptionUnroutableDropped PipelineOptions = 1 << 1
+	// OptionOwnAnnouncementsMetered separates the agents' announcements from the others of a provider network.
+	OptionOwnAnnouncementsMetered PipelineOptions = 1 << 8
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
-const Version5Options = OptionPackedFlags | OptionUnroutableDropped
+const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOwnAnnouncementsMetered
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

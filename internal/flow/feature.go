@@ -49,6 +49,7 @@ var features = []*feature{
 	&foreignPortFeature, &guestMACFeature, &fragmentFeature, &pathMTUFeature, &pairClaimFeature, &ruleContextFeature,
 	&outsideSourceFeature, &floatingOwnerFeature, &arpLimitFeature, &dhcpRenewalFeature, &outsideDestinationFeature,
 	&packedFlagsFeature, &ipv6Feature, &unroutableFeature,
+	&ownAnnouncementFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

@@ -33,6 +33,7 @@ const (
 	meterProviderARPReply
 	meterInboundError
 	meterProviderAnnouncement
+	meterOwnAnnouncement
 
 	// SharedMeterCount is the number of those meters.
 	SharedMeterCount = iota
