@@ -23,6 +23,10 @@ const (
 	burstSeconds = 0.5
 	// maxDebtSeconds bounds a tenant's debt, and what one transaction adds to that of all heavy tenants.
 	maxDebtSeconds = 2.5
+	// A heavy tenant saves its part of the heavy rate for up to shareBurstSeconds.
+	shareBurstSeconds = 0.1
+	// executedCredit is the unused time that pays for executed work, which comes in steps: a view that enters a switch is one.
+	executedCredit = 300 * time.Millisecond
 	// A transaction of up to maxSmallOperationCount operations needs no room in a window.
 	maxSmallOperationCount = 16
 
@@ -100,8 +104,9 @@ type Config[Item any] struct {
 }
 
 type tenant[Item any] struct {
-	account account
-	fanOut  fanOutMeter
+	// account is paid by the allowance, and shareAccount by its equal part of the heavy rate.
+	account, shareAccount account
+	fanOut                fanOutMeter
 	// sampledWork is its part of loadEstimator.sampledLightWork in the current sample.
 	sampledWork int
 	// virtualTime is the work that it has started from its queue, on the clock of Scheduler.virtualTime.
@@ -129,6 +134,8 @@ type Scheduler[Item any] struct {
 	admittedOperationCount int
 	// heavyAccount is charged for the work of all heavy tenants.
 	heavyAccount account
+	// heavyTenantCount is that of the last sample.
+	heavyTenantCount int
 	// feedbackEnd is when the backlog of the last large transaction shows, and feedbackClock the heavy clock at that time.
 	feedbackEnd   time.Time
 	feedbackClock float64
@@ -217,6 +224,14 @@ func (s *Scheduler[Item]) chargeHeavyTenants(paidAt *float64, work int, creditDu
 	*paidAt = min(charged, clock+rate*MaxQueueDuration.Seconds())
 }
 
+// chargeShare adds work to one debt of owner.shareAccount, and reports whether owner is still within its part of the
+// heavy rate. One part stays free, so the rate is not exceeded before a further heavy tenant is counted.
+func (s *Scheduler[Item]) chargeShare(owner *tenant[Item], paidAt *float64, work int) bool {
+	clock, rate := s.load.heavyClock, s.load.heavyRate
+	*paidAt = min(max(*paidAt, clock)+float64(work*(max(s.heavyTenantCount, 1)+1)), clock+2*rate*shareBurstSeconds)
+	return owner.shareAccount.getDebt(clock) <= rate*shareBurstSeconds
+}
+
 // Submit does not block.
 func (s *Scheduler[Item]) Submit(request Request[Item]) Decision {
 	now := time.Now()
@@ -237,6 +252,11 @@ func (s *Scheduler[Item]) Submit(request Request[Item]) Decision {
 			s.admittedOperationCount += operationCount
 			return AdmittedToWindow
 		}
+	} else if s.chargeShare(owner, &owner.shareAccount.estimated, work) && len(owner.queue) == 0 && operationCount <= maxSmallOperationCount {
+		// It does not wait for the debt or the window that another tenant's large transaction has taken.
+		s.chargeHeavyTenants(&s.heavyAccount.estimated, work, pacingInterval)
+		s.load.startedLogWork.count += request.Cost.getLogWork()
+		return Admitted
 	}
 	if len(owner.queue) == 0 {
 		owner.virtualTime = max(owner.virtualTime, s.virtualTime)
@@ -280,8 +300,8 @@ func (s *Scheduler[Item]) RecordExecutions(executions ...Execution) {
 		if entryWork := execution.Cost.EntryCount / entriesPerWork; entryWork >= minWindow {
 			s.feedbackEnd = now.Add(min(convertToDuration(float64(entryWork), minLogRate), feedbackDelay))
 		}
-		// The credit covers the time between a start and its execution.
-		s.chargeHeavyTenants(&s.heavyAccount.executed, work, 4*pacingInterval)
+		s.chargeShare(owner, &owner.shareAccount.executed, work)
+		s.chargeHeavyTenants(&s.heavyAccount.executed, work, executedCredit)
 	}
 }
 
@@ -395,12 +415,15 @@ func (s *Scheduler[Item]) takeDueRequests(now time.Time) (due []*Request[Item], 
 // sweepTenants forgets the tenants without a debt, and returns the requests that must not wait any longer.
 func (s *Scheduler[Item]) sweepTenants(now time.Time) (expired []*Request[Item]) {
 	clock := s.load.allowanceClock
-	s.waiting = s.waiting[:0]
+	s.waiting, s.heavyTenantCount = s.waiting[:0], 0
 	for key, owner := range s.tenants {
 		owner.sampledWork = 0
 		// A tenant saves no allowance while it waits, or it would burst whenever its queue empties.
 		if len(owner.queue) > 0 {
 			owner.account.estimated = max(owner.account.estimated, clock+s.load.getAllowance()*(burstSeconds+sampleInterval.Seconds()))
+		}
+		if owner.account.getDebt(clock) > s.load.getAllowance()*burstSeconds {
+			s.heavyTenantCount++
 		}
 		remaining := owner.queue[:0]
 		for _, request := range owner.queue {

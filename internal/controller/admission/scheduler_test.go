@@ -206,6 +206,15 @@ func TestLargeTenantIsNotDelayedWhileNoResourceIsShort(t *testing.T) {
 	}
 }
 
+func TestLargeTenantDoesNotWaitForTheLargeTransactionsOfAnother(t *testing.T) {
+	c := runCluster(t, 1, 5*time.Second, func(c *testCluster) {
+		c.startLightLoad()
+		c.startOpenLoop(1, 1000, wideCost)
+		c.startOpenLoop(2, 1, Cost{OperationCount: 2500, EntryCount: 10_000_000})
+	})
+	assert.Less(t, c.maxLatency[1], c.maxLatency[lightTenant]+5*time.Millisecond)
+}
+
 func TestShortageOfAFailoverDoesNotDelayALargeTenant(t *testing.T) {
 	c := runCluster(t, 1, 3*time.Second, func(c *testCluster) {
 		c.startLightLoad()
