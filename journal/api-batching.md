@@ -65,3 +65,9 @@ Growing a new goroutine's stack for each change was 7% of the driver's profile, 
 ### Import
 
 `import --wait` of the `nalora` intent, from JSON Lines into `dev --hypervisors 4000`, took 9.4 and 9.5 s. Its transactions are too large for the stream, and the command did not change, so the gain over 11.3 s is not due to this work. The fleet used about 100 core-seconds of that, and each controller 12.
+
+## No interval unless the stream is busy
+
+At 2,000 changes/s a result is nearly always outstanding, so nearly every call waited for the interval: 1.4 ms at the median and 3.1 at the 99th percentile, of a limit of 0.7 for the whole change. With two syncs per commit, sending at once made the p99 worse (32 ms against 23 to 28), so it came together with the log's single sync.
+
+A stream now uses the interval only above 4,000 calls/s, beyond a burst of 100, or with 256 results outstanding. The latency is no sign of load, because a distant or slow log has a long one when it is idle. The price is one message per call below that rate.

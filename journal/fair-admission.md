@@ -109,3 +109,5 @@ The API's pools and gates were not merged into this scheduler either. Each pool 
 | `combined` | **2,088** | **2,088** | **1** | **1** |
 
 `combined` fails as before. Its 13,000 callers share the controllers' cores here, so this run cannot tell their CPU time from the server's.
+
+[work-conserving-admission.md](work-conserving-admission.md) replaces the constant rates of this page.

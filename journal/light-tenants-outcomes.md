@@ -11,3 +11,5 @@
 **Cost.** After about 30,000 transactions a second for 3 minutes, light tenants are refused too, without regard to their shares, until outcomes expire. A client that uses one controller then gets 1,000 a second. This was not run at that size.
 
 **Test.** `TestRecordedOutcomesOfManyLightTenantsAreBounded`, with a limit of 5,000 bytes.
+
+[sustained-rate.md](sustained-rate.md) replaces these limits.

@@ -19,3 +19,23 @@ Three related wrong answers were fixed with it:
 **Cost.** A token now expires, so a program that pages slowly must handle `out_of_range`. `get` holds the listing in memory. Below feature version 4, only the caller can notice a restore between two pages.
 
 **The previous release's client.** A tester (a model) noticed by reading that `Client.List` of `7c16761`, given an expired token, would repeat its request without a pause until its context ends: it starts again after `out_of_range`, with the caller's token. A client of an earlier release now gets `failed_precondition` for a token without a `version`. `TestPageOfAVersionThatIsGoneFails` checks both codes; the loop itself was not run.
+
+## A listing that outlasts the history
+
+**Symptom.** Under load, `get all` took 36 s at five times Nalora, and failed with `out_of_range` at seven and ten times. `get all --watch` never started.
+
+**Cause.** Each page reverted all changes since the listing's version, so its cost grew with the listing's age, and the history covers 17 s at 20,000 changes/s. The watch needs that history too. The command also held every resource in memory, and gave the whole listing of a watch one `--timeout`.
+
+| Option | Why not, or why |
+|---|---|
+| A longer history while a listing runs | Its memory is the rate times the client's slowness, so it has no bound. |
+| A streaming `List` | Programs that page would still fail. |
+| Pages of the current state, interleaved with the changes below the cursor | The controller keeps nothing, but the result has one version only after the client has applied those changes, in memory. |
+| **The first page's snapshot stays on its controller** | Chosen. The pages' API is unchanged, and another controller can still continue from its history. A snapshot retains at most one copy of the intent. |
+| **The watch sends the difference of two snapshots** | Chosen. It is bounded by the number of resources and not of changes, so it converges for any client that can read the distinct changes faster than they occur. It needs a flag, because a plain watch promises each transaction. |
+
+The watch changes to the history only when it needs at most a quarter of it, or after a small difference. A client is still reading the last difference then, and a watcher that is compacted between two snapshots cannot be repaired: a resource that was created before its position and deleted after it is in neither.
+
+**Cost.** Four snapshots, each with the pages that were written since. A fifth concurrent listing has only the history, and starts again if that is too short. The Go client holds one coalesced transaction in memory, because a part of one cannot be resumed.
+
+**Tests.** `TestListingAndItsWatchOutlastTheHistory`, `TestCatchUpLeadsFromACompactedVersionToTheHistory`, `TestPinsAreBoundedAndExpire`.

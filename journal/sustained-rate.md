@@ -1,0 +1,19 @@
+# No cliff in the sustained rate
+
+## Problem
+
+At 45,000 changes/s all tenants fell to 1,000/s after 119 s. An outcome takes about 100 bytes for 3 minutes, and the limit of 512 MiB was on their memory. Such a limit admits any rate until it is reached, and nearly none until the first outcomes expire. The mean was 29,800/s.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Sessions, whose clients acknowledge outcomes by sequence number | It needs almost no memory. But it helps only calls whose `request_id` the Go client chooses itself: `NewApplyRequest`, the command line's `--request-id` and every other client promise 3 minutes, and would keep the cliff. It also changes the replicated state. Not built. |
+| Smaller records | The digest and the payload's hash are 24 of the 100 bytes, and the index needs them again. A third might be saved. Not built. |
+| **A limit on the rate, from which the memory follows** | Chosen. Above 256 MiB, the heavy tenants are slowed while the log records over 55,000 outcomes a second, and a controller refuses calls above 60,500. Three minutes at that rate and the 256 MiB are 1.3 GiB. |
+
+The limit of 1,000/s remains above 1,536 MiB, for what the rate cannot bound: several controllers that each admit it, and records that a wrong clock keeps for 15 minutes.
+
+**Cost.** A cluster that sustains 50,000 changes/s holds 870 MiB of outcomes on each controller, and has them in its checkpoints. Below 29,800/s nothing changes. Sessions remain the way to lower that.
+
+`TestRecordedOutcomesHaveNoCliff` offers 100,000/s for nine minutes, and requires 50,000 in every second.
