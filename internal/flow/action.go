@@ -70,7 +70,13 @@ const (
 	PortAgent = 0xfffffffd
 )
 
-var codeOutput = declareAction(0, func(e *encodedAction) Action { return Output{wire.Uint32(e[4:])} })
+var codeOutput = declareAction(0, func(e *encodedAction) Action {
+	const firstReservedPort = 0xffffff00 // OFPP_MAX.
+	if port := wire.Uint32(e[4:]); port < firstReservedPort || port == PortIngress || port == PortAgent {
+		return Output{port}
+	}
+	return Output{} // Any other reserved port, such as NORMAL, has no text here, so the flow must count as foreign.
+})
 
 func (a Output) appendText(text []byte) []byte {
 	switch a.Port {
