@@ -2,6 +2,7 @@ package session
 
 import (
 	"container/heap"
+	"slices"
 	"sync"
 	"time"
 
@@ -160,21 +161,28 @@ func (c *connection) scheduleUrgently() {
 }
 
 // timedQueue holds connections in the order of their arrival.
-type timedQueue struct{ items []timedConnection }
+type timedQueue struct {
+	items      []timedConnection
+	firstIndex int
+}
 
 type timedConnection struct {
 	connection *connection
 	time       time.Time
 }
 
-func (q *timedQueue) isEmpty() bool { return len(q.items) == 0 }
+func (q *timedQueue) isEmpty() bool { return q.firstIndex == len(q.items) }
 
 func (q *timedQueue) push(c *connection, at time.Time) {
+	if len(q.items) == cap(q.items) && q.firstIndex > len(q.items)/2 {
+		q.items, q.firstIndex = slices.Delete(q.items, 0, q.firstIndex), 0
+	}
 	q.items = append(q.items, timedConnection{c, at})
 }
 
 func (q *timedQueue) pop() timedConnection {
-	first := q.items[0]
-	q.items[0], q.items = timedConnection{}, q.items[1:]
+	first := q.items[q.firstIndex]
+	q.items[q.firstIndex] = timedConnection{}
+	q.firstIndex++
 	return first
 }

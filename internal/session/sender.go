@@ -121,7 +121,7 @@ func (s *sender) startScan(now time.Time, status *protocol.Status) {
 // getNextLossProbe returns when the first valid entry of lossProbes is due, or false. It requires Server.mutex.
 func (s *sender) getNextLossProbe(policy datagram.RepairPolicy) (time.Time, bool) {
 	for ; !s.lossProbes.isEmpty(); s.lossProbes.pop() {
-		if first := s.lossProbes.items[0]; first.time.Equal(first.connection.lossProbeTime) && first.connection.state != stateEnded {
+		if first := s.lossProbes.items[s.lossProbes.firstIndex]; first.time.Equal(first.connection.lossProbeTime) && first.connection.state != stateEnded {
 			return first.time.Add(policy.TailLossProbeDelay), true
 		}
 	}

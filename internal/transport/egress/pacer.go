@@ -8,18 +8,19 @@ import (
 const (
 	// RoundInterval is the time between two rounds of deltas while the budget is spent.
 	RoundInterval = time.Millisecond
-	// peakBurstTime lets two changes to all sessions leave at once while nothing is scarce.
+	// peakBurstTime lets two changes to all sessions leave at once unless the link is congested.
 	peakBurstTime = 2 * minQueueTime
-	// A replica that is short of CPU time sends one packet per session in cpuBatchCount
-	// batches of its log, but at least one in half of MaxQueueTime, and minCPURate in all.
-	cpuBatchCount = 10
-	minCPURate    = 20_000
+	// A replica whose batches of the log take more than slowBatchDuration is short of CPU time. It then sends one
+	// packet per session in cpuBatchCount batches, but at least one in half of MaxQueueTime, and minCPURate in all.
+	slowBatchDuration = 1400 * time.Microsecond
+	cpuBatchCount     = 10
+	minCPURate        = 20_000
 	// maxDebtTime bounds the debt of a delta that has more packets than the budget.
 	maxDebtTime = 14 * time.Millisecond
 )
 
 // Pacer is the token bucket of the deltas' packets. It delays nothing while the link and the CPU keep up.
-// Otherwise it lowers the rate and allows no burst, and the changes to a waiting session share a packet.
+// Otherwise it lowers the rate, and the changes to a waiting session share a packet.
 // It reads no clock. Apart from RecordBatch, it is not safe for concurrent use. See journal/send-at-once.md.
 type Pacer struct {
 	// tokens is negative after a delta of more packets than were left.
@@ -40,14 +41,14 @@ func (p *Pacer) RecordBatch(duration time.Duration) {
 // Refill adds the tokens since its last call. linkRate is that of a PacketLimiter.
 func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) {
 	p.packetRate = linkRate
-	if interval := min(cpuBatchCount*time.Duration(p.batchDuration.Load()), MaxQueueTime/2); interval > minQueueTime {
-		p.packetRate = min(linkRate, max(minCPURate, float64(sessionCount)/interval.Seconds()))
+	burst := peakBurstTime.Seconds() * linkRate
+	if batchDuration := time.Duration(p.batchDuration.Load()); batchDuration > slowBatchDuration {
+		p.packetRate = min(linkRate, max(minCPURate, float64(sessionCount)/min(cpuBatchCount*batchDuration, MaxQueueTime/2).Seconds()))
 	}
-	burstTime := peakBurstTime
-	if p.packetRate < getPeakRate(sessionCount) {
-		burstTime = 2 * RoundInterval // A late round makes up for one other.
+	if linkRate < getPeakRate(sessionCount) {
+		burst = 2 * RoundInterval.Seconds() * p.packetRate // A late round makes up for one other.
 	}
-	p.tokens = min(p.tokens+now.Sub(p.lastRefill).Seconds()*p.packetRate, burstTime.Seconds()*p.packetRate)
+	p.tokens = min(p.tokens+now.Sub(p.lastRefill).Seconds()*p.packetRate, burst)
 	p.lastRefill = now
 }
 

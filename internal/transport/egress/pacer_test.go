@@ -35,17 +35,18 @@ func TestPacerLowersTheRateOnlyWhileBatchesStaySlow(t *testing.T) {
 	p := &Pacer{}
 	for _, step := range []struct {
 		batchCount              int
-		batchDuration, expected time.Duration
+		batchDuration, interval time.Duration
 	}{
-		{500, time.Millisecond / 2, 0},
-		{1, time.Second, 0},
-		{500, 3 * time.Millisecond, 28 * time.Millisecond},
-		{500, time.Second, MaxQueueTime/2 - 2*RoundInterval},
-		{300, time.Millisecond / 2, 0},
+		{500, time.Millisecond, minQueueTime},
+		{1, time.Second, minQueueTime},
+		{500, 3 * time.Millisecond, 30 * time.Millisecond},
+		{500, time.Second, MaxQueueTime / 2},
+		{200, time.Millisecond, minQueueTime},
 	} {
 		for range step.batchCount {
 			p.RecordBatch(step.batchDuration)
 		}
-		require.InDelta(t, step.expected, sendChange(p, getPeakRate(testSessionCount), 1), float64(RoundInterval), "%+v", step)
+		require.Zero(t, sendChange(p, getPeakRate(testSessionCount), 1), "a single change needs little CPU time: %+v", step)
+		require.InEpsilon(t, testSessionCount/step.interval.Seconds(), p.GetRate(), 0.01, "%+v", step)
 	}
 }
