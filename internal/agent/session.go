@@ -32,7 +32,7 @@ type session struct {
 
 	// These fields belong to the link's reader, after started.
 	receiver                      *datagram.Receiver
-	usesReceiver, isGranted       bool
+	isGranted                     bool
 	helloTime                     time.Time
 	snapshotEntries, snapshotSize int
 	// viewSize counts the bytes of snapshots and deltas since recordRead.
@@ -58,18 +58,6 @@ func DialDatagram(_ Controller, connection net.Conn) (net.Conn, error) {
 // start sends the Hello after previous has made its last write. This is what fences a superseded epoch.
 func (s *session) start(previous *session, probe *protocol.Probe) {
 	config := &s.agent.config
-	secrets, err := datagram.ExportSecrets(s.tls.ConnectionState())
-	var socket net.Conn
-	if err == nil && config.DialDatagram != nil {
-		socket, err = config.DialDatagram(s.controller, s.socket)
-	} else if err == nil {
-		socket, err = sockets.GetNetwork(s.ctx).DialDatagrams(s.socket)
-	}
-	if err == nil {
-		s.receiver = datagram.NewReceiver(secrets, socket)
-	} else {
-		config.Logger.Warn("cannot open a UDP socket; the session uses only TCP", "error", err)
-	}
 	if previous != nil {
 		<-previous.finished
 	}
@@ -90,7 +78,7 @@ func (s *session) newHello() *protocol.Hello {
 	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
 	hello.TunnelIp = uint32(a.config.TunnelIP)
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
-	hello.AcceptsDatagrams, hello.FollowsMismatch = s.receiver != nil, a.needsFullSnapshot
+	hello.AcceptsDatagrams, hello.FollowsMismatch = true, a.needsFullSnapshot
 	a.table.fillHello(hello, encoding != SnapshotFull && !a.needsFullSnapshot)
 	return hello
 }
@@ -202,13 +190,34 @@ func (s *session) handleFrame(frame protocol.Frame) error {
 // startDatagrams handles the first segment. From here on, the frames come from
 // receiver, which is closed with the session, so no later session sees its bytes.
 func (s *session) startDatagrams(frame protocol.Frame) error {
-	if s.receiver == nil || s.usesReceiver {
-		return errors.New("received a segment without an offer of datagrams")
+	if s.receiver != nil {
+		return errors.New("received a segment within the stream")
+	}
+	secrets, err := datagram.ExportSecrets(s.tls.ConnectionState())
+	if err != nil {
+		return err
 	}
 	connectionReader := s.reader
-	s.reader, s.usesReceiver = protocol.NewReader(s.receiver, protocol.MaxControllerFrameSize), true
+	s.receiver = datagram.NewReceiver(secrets, s.dialDatagrams())
+	s.reader = protocol.NewReader(s.receiver, protocol.MaxControllerFrameSize)
 	s.background.Go(func() { s.receiver.ReadSegments(frame, connectionReader) })
 	return nil
+}
+
+// dialDatagrams follows the snapshot, so a failover does not wait for it.
+func (s *session) dialDatagrams() (socket net.Conn) {
+	var err error
+	config := &s.agent.config
+	if config.DialDatagram != nil {
+		socket, err = config.DialDatagram(s.controller, s.socket)
+	} else {
+		socket, err = sockets.GetNetwork(s.ctx).DialDatagrams(s.socket)
+	}
+	if err != nil {
+		config.Logger.Warn("cannot open a UDP socket; the session uses only TCP", "error", err)
+		return datagram.NewDisconnectedSocket()
+	}
+	return socket
 }
 
 func (s *session) handleRefusal(payload []byte) error {

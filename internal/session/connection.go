@@ -105,8 +105,8 @@ type connection struct {
 	acquireNonce uint64
 	// continuation is nil unless subscriber is from a binding. It then has the changes that precede the subscriber's.
 	continuation []entry.Chunk
-	// subscribed is nil, or is closed when the subscription that the last Hello started has been made.
-	subscribed chan struct{}
+	// awaitsSubscription means that the connection is in Server.subscriptionQueue, and awaitsSnapshot that no round has started its snapshot.
+	awaitsSubscription, awaitsSnapshot bool
 	// sketchAnswers is nil until a SketchRequest has been queued.
 	sketchAnswers chan *protocol.Sketches
 	// switchVersion is from the last Hello, and receiptVersion is that of the last receipt sent.

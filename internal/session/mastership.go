@@ -172,5 +172,8 @@ func (srv *Server) applyAcquisition(acquisition Acquisition) {
 	srv.sessions[c.hypervisor] = c
 	phasetrace.RecordSwitch(phasetrace.Granted, c.hypervisor, 0)
 	srv.statistics.SessionsStarted++
-	go srv.sendSnapshot(c, c.subscribed)
+	c.awaitsSnapshot = true
+	if c.subscriber != nil {
+		c.scheduleUrgently()
+	}
 }

@@ -160,7 +160,10 @@ func (r *round) appendOutput(c *connection, now time.Time, status *protocol.Stat
 		return
 	}
 	start, delivery, reason := len(r.frames), datagram.DeliveryDeferred, causeHeartbeat
-	probedVersion := c.probedVersion
+	if c.awaitsSnapshot && c.state == stateSnapshot && c.subscriber != nil {
+		r.startSnapshot(c)
+	}
+	snapshotEnd, probedVersion := len(r.frames), c.probedVersion
 	if r.appendSessionFrames(c, now, status, hasBudget) {
 		delivery, reason = datagram.DeliveryUrgent, causeDelta
 		if c.state == stateStandby {
@@ -175,8 +178,13 @@ func (r *round) appendOutput(c *connection, now time.Time, status *protocol.Stat
 		r.frames, c.frames, c.needsReliableStatus = append(r.frames, c.frames...), nil, false
 		delivery, reason = datagram.DeliveryReliable, causeControl
 	}
+	if len(r.frames) > snapshotEnd {
+		r.server.traffic.addMessage(reason, len(r.frames)-snapshotEnd)
+	}
+	if snapshotEnd > start {
+		delivery = datagram.DeliveryReliable
+	}
 	if len(r.frames) > start {
-		r.server.traffic.addMessage(reason, len(r.frames)-start)
 		r.addOutput(c, start, delivery)
 	}
 }

@@ -139,7 +139,7 @@ type Server struct {
 	// acquiring holds the connections with an open Hello, by nonce.
 	acquiring map[uint64]*connection
 	// subscriptionQueue is empty unless a goroutine runs subscribeQueued.
-	subscriptionQueue []queuedSubscription
+	subscriptionQueue []*connection
 	acquireQueue      []Acquire
 	statistics        Statistics
 }

@@ -1,11 +1,18 @@
 package session
 
 import (
+	"math/rand/v2"
+	"time"
+
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
+
+// datagramStartDelay keeps the setup of the datagram paths out of a failover, which is short of CPU time.
+const datagramStartDelay = 25 * time.Millisecond
 
 // transferContent is a snapshot or a large delta: the frames first, the blocks in chunks, and the frames last.
 type transferContent struct {
@@ -27,27 +34,60 @@ func (t *transferContent) appendNext(buffer []byte, size int) (frames []byte, is
 	return append(buffer, t.last...), true
 }
 
+// startSnapshot appends the snapshot of c's new session if it is as short as a failover's, and otherwise starts its transfer.
+// A goroutine for each would wait four times for the lock, behind hundreds of others. The caller holds Server.mutex.
+func (r *round) startSnapshot(c *connection) {
+	srv := r.server
+	c.awaitsSnapshot = false
+	if c.subscriber.GetQueuedSize()+entry.GetSize(c.continuation) > egress.MaxShortTransferSize || srv.store.NeedsSketches(c.subscriber) {
+		go srv.sendSnapshot(c)
+		return
+	}
+	start := len(r.frames)
+	content := c.encodeSnapshot(c.beginStreaming())
+	for isLast := false; !isLast; {
+		r.frames, isLast = content.appendNext(r.frames, egress.SliceSize)
+	}
+	srv.traffic.addMessage(causeSnapshot, len(r.frames)-start)
+	c.transferring, c.hasPendingStatus = false, c.hasPendingStatus || c.hasReportedTransfer
+	time.AfterFunc(datagramStartDelay+rand.N(datagramStartDelay), func() { srv.startDatagrams(c) })
+}
+
 // takeSnapshot returns the view at the current version, which is at least c's
 // epoch, or nil if the session has ended. It is called when the transfer starts.
 func (srv *Server) takeSnapshot(c *connection) *transferContent {
-	var begin *protocol.SnapshotBegin
-	var snapshot view.Changes
-	var continuation []entry.Chunk
-	c.accessSnapshot(func() {
-		snapshot = srv.store.TakeChanges(c.subscriber, nil)
-		c.state, c.sentVersion, c.inventory = stateStreaming, snapshot.Version, nil
-		begin = &protocol.SnapshotBegin{Cluster: srv.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(srv.getHistoryID(c.switchVersion))}
-		begin.IsContinuation, continuation, c.continuation = c.continuation != nil, c.continuation, nil
-	})
-	if begin == nil {
+	var taken takenSnapshot
+	c.accessSnapshot(func() { taken = c.beginStreaming() })
+	if taken.begin == nil {
 		return nil
 	}
-	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, snapshot.Version)
-	snapshot = c.compactChanges(snapshot)
-	srv.traffic.snapshotBytes.Add(uint64(snapshot.Size + entry.GetSize(continuation)))
+	return c.encodeSnapshot(taken)
+}
+
+// takenSnapshot is the content of a snapshot: continuation, and then changes.
+type takenSnapshot struct {
+	begin        *protocol.SnapshotBegin
+	continuation []entry.Chunk
+	changes      view.Changes
+}
+
+// beginStreaming requires Server.mutex and stateSnapshot.
+func (c *connection) beginStreaming() takenSnapshot {
+	srv := c.server
+	taken := takenSnapshot{continuation: c.continuation, changes: srv.store.TakeChanges(c.subscriber, nil), begin: &protocol.SnapshotBegin{
+		Cluster: srv.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(srv.getHistoryID(c.switchVersion)), IsContinuation: c.continuation != nil,
+	}}
+	c.state, c.sentVersion, c.inventory, c.continuation = stateStreaming, taken.changes.Version, nil, nil
+	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, c.sentVersion)
+	return taken
+}
+
+func (c *connection) encodeSnapshot(taken takenSnapshot) *transferContent {
+	srv, changes := c.server, c.compactChanges(taken.changes)
+	srv.traffic.snapshotBytes.Add(uint64(changes.Size + entry.GetSize(taken.continuation)))
 	return &transferContent{
-		first: protocol.AppendMessage(nil, begin), chunks: append(continuation, snapshot.Chunks...),
-		last: protocol.AppendSnapshotEnd(nil, begin, snapshot.Version, srv.getHistoryID(snapshot.Version), snapshot.Summary),
+		first: protocol.AppendMessage(nil, taken.begin), chunks: append(taken.continuation, changes.Chunks...),
+		last: protocol.AppendSnapshotEnd(nil, taken.begin, changes.Version, srv.getHistoryID(changes.Version), changes.Summary),
 	}
 }
 

@@ -9,16 +9,12 @@ import (
 // subscriptionsPerCore bounds a batch, which then holds the server's lock for about a millisecond.
 const subscriptionsPerCore = 6
 
-// queuedSubscription is the subscription for one Hello. done is closed once it has been made or dropped.
-type queuedSubscription struct {
-	connection *connection
-	done       chan struct{}
-}
-
-// queueSubscription subscribes c in the background, and sets c.subscribed. The caller holds Server.mutex.
+// queueSubscription subscribes c in the background, unless it has a subscriber. The caller holds Server.mutex.
 func (srv *Server) queueSubscription(c *connection) {
-	c.subscribed = make(chan struct{})
-	srv.subscriptionQueue = append(srv.subscriptionQueue, queuedSubscription{c, c.subscribed})
+	if c.subscriber != nil || c.awaitsSubscription {
+		return
+	}
+	c.awaitsSubscription, srv.subscriptionQueue = true, append(srv.subscriptionQueue, c)
 	if len(srv.subscriptionQueue) == 1 {
 		go srv.subscribeQueued()
 	}
@@ -32,25 +28,22 @@ func (srv *Server) subscribeQueued() {
 		srv.mutex.Lock()
 		batch := srv.subscriptionQueue[:min(len(srv.subscriptionQueue), subscriptionsPerCore*runtime.GOMAXPROCS(0))]
 		srv.subscribeBatch(batch)
+		clear(batch)
 		srv.subscriptionQueue = srv.subscriptionQueue[len(batch):]
 		isEmpty = len(srv.subscriptionQueue) == 0
 		srv.mutex.Unlock()
 		srv.subscriptionMutex.Unlock()
-		for _, queued := range batch {
-			close(queued.done)
-		}
-		clear(batch)
 	}
 }
 
 // subscribeBatch gives a subscriber to each connection that has an open or granted Hello and none yet.
 // The caller holds subscriptionMutex and mutex.
-func (srv *Server) subscribeBatch(batch []queuedSubscription) {
+func (srv *Server) subscribeBatch(batch []*connection) {
 	var connections []*connection
 	var subscriptions []view.Subscription
-	for _, queued := range batch {
-		// A connection whose first Hello was refused may be queued twice.
-		if c := queued.connection; (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil && c.subscribed == queued.done {
+	for _, c := range batch {
+		c.awaitsSubscription = false
+		if (c.state == stateAcquiring || c.state == stateSnapshot) && c.subscriber == nil {
 			connections = append(connections, c)
 			subscriptions = append(subscriptions, view.Subscription{Hypervisor: c.hypervisor, Inventory: c.inventory, Notify: c.recordChange})
 		}
@@ -61,6 +54,9 @@ func (srv *Server) subscribeBatch(batch []queuedSubscription) {
 	srv.store.SubscribeAll(subscriptions)
 	for index, c := range connections {
 		c.subscriber = subscriptions[index].Subscriber
+		if c.awaitsSnapshot {
+			c.scheduleUrgently()
+		}
 		if c.inventory.HasMissedPatch() {
 			srv.recordSnapshotFallback(c, "the history lacks a change of a version that it should cover")
 		}

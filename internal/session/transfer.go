@@ -20,9 +20,8 @@ const (
 
 var transferBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// sendSnapshot sends c's snapshot once subscribed is closed. Changes queue up behind it.
-func (srv *Server) sendSnapshot(c *connection, subscribed <-chan struct{}) {
-	<-subscribed
+// sendSnapshot sends c's snapshot as bulk. Changes queue up behind it.
+func (srv *Server) sendSnapshot(c *connection) {
 	srv.reconcileSnapshot(c)
 	size, weight := 0, 1
 	c.accessSnapshot(func() { size = c.subscriber.GetQueuedSize() })

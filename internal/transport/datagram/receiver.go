@@ -51,6 +51,17 @@ func NewReceiver(secrets Secrets, socket net.Conn) *Receiver {
 	return r
 }
 
+// disconnectedSocket is one end of a pipe whose other end is never used.
+type disconnectedSocket struct{ net.Conn }
+
+// NewDisconnectedSocket returns a socket for NewReceiver that loses all datagrams. The stream then stays on the connection.
+func NewDisconnectedSocket() net.Conn {
+	socket, _ := net.Pipe()
+	return disconnectedSocket{socket}
+}
+
+func (disconnectedSocket) Write(packet []byte) (int, error) { return len(packet), nil }
+
 // ReadSegments adds first and the connection's later frames to the stream. It returns when
 // reader fails or r is closed, and the reason is then the error of Read.
 func (r *Receiver) ReadSegments(first protocol.Frame, reader *protocol.Reader) {

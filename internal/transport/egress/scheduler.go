@@ -22,6 +22,8 @@ const (
 	// A transfer sends a quarter of the window in one turn, from minSliceSize to SliceSize bytes.
 	minSliceSize = minWindow / 4
 	SliceSize    = 48 << 10
+	// MaxShortTransferSize is the size up to which a transfer ignores the window.
+	MaxShortTransferSize = minSliceSize
 	// overtakingFactor bounds the wait of a transfer: later, smaller ones overtake it by at most this multiple of its size.
 	overtakingFactor = 8
 	// pollInterval is the time between two readings of the acknowledgements, which the kernel does not signal.

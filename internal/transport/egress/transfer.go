@@ -47,7 +47,7 @@ type Transfer struct {
 func (s *Scheduler) NewTransfer(socket syscall.RawConn, size, weight int) *Transfer {
 	t := &Transfer{scheduler: s, expectedSize: size, number: s.transferCount.Add(1), granted: make(chan struct{}, 1)}
 	// A transfer as short as a delta, such as the patch of a failover, comes first and ignores the window.
-	if size <= minSliceSize {
+	if size <= MaxShortTransferSize {
 		return t
 	}
 	t.socket, t.position = socket, s.sentBytes.Load()+uint64(size)*uint64(weight)*overtakingFactor
