@@ -50,6 +50,7 @@ type connection struct {
 	stream    *datagram.Sender
 	repair    *lossrepair.Conn
 	querySlot *semaphore.Weighted
+	pathState
 	// hasTurn means that a transfer has begun, and does not wait for the budget.
 	hasTurn atomic.Bool
 	// lastFrame is the time of the agent's last frame, or nil before the first.
@@ -298,6 +299,7 @@ func (c *connection) end(refusal *protocol.Refusal) {
 	delete(c.server.acquiring, c.acquireNonce)
 	if c.server.sessions[c.hypervisor] == c {
 		delete(c.server.sessions, c.hypervisor)
+		c.server.paths.RemoveSession(c.path)
 		if !c.probe.DuplicateIdentity {
 			c.server.finalVersions[c.hypervisor] = max(c.server.finalVersions[c.hypervisor], c.probe.Version)
 		}

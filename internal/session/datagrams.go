@@ -24,7 +24,7 @@ func (srv *Server) startDatagrams(c *connection) {
 		// Under this lock, the stream is not added after unregister has removed it.
 		usesDatagrams = srv.config.DatagramSocket != nil && c.acceptsDatagrams && c.state == stateStreaming
 		if usesDatagrams {
-			srv.streams.Store(c.stream.GetSessionID(), c.stream)
+			srv.streams.Store(c.stream.GetSessionID(), c)
 		}
 	})
 	if usesDatagrams {
@@ -43,16 +43,16 @@ func (srv *Server) receiveDatagrams(ctx context.Context) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		stream, isFound := srv.streams.Load(datagram.GetSessionID(buffer[:max(size, 0)]))
+		found, isFound := srv.streams.Load(datagram.GetSessionID(buffer[:max(size, 0)]))
 		if err == nil && !isFound {
 			srv.ReceiveReport(buffer[:size])
 		}
 		if err != nil || !isFound {
 			continue
 		}
-		now := time.Now()
-		feedback := stream.(*datagram.Sender).HandleDatagram(now.Add(-datagram.GetReadDelay(socket, now)), buffer[:size], source, &batch)
-		srv.packetLimiter.AddFeedback(now, feedback.RoundTrip, feedback.LostCount)
+		c, now := found.(*connection), time.Now()
+		feedback := c.stream.HandleDatagram(now.Add(-datagram.GetReadDelay(socket, now)), buffer[:size], source, &batch)
+		c.addFeedback(now, feedback.RoundTrip, feedback.LostCount)
 		srv.flushBatch(&batch)
 	}
 }

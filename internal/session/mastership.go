@@ -173,6 +173,7 @@ func (srv *Server) applyAcquisition(acquisition Acquisition) {
 	phasetrace.RecordSwitch(phasetrace.Granted, c.hypervisor, 0)
 	srv.statistics.SessionsStarted++
 	c.awaitsSnapshot = true
+	c.startPath()
 	if c.subscriber != nil {
 		c.scheduleUrgently()
 	}

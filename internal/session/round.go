@@ -15,7 +15,7 @@ import (
 // round is the output of one writer: first control frames, tail loss probes and heartbeats, then the changes with the earliest deadlines.
 type round struct {
 	*sender
-	policy      datagram.RepairPolicy
+	policies    [repairClassCount]datagram.RepairPolicy
 	frames      []byte
 	outputs     []output
 	chunks      []entry.Chunk
@@ -23,11 +23,21 @@ type round struct {
 	batch       datagram.Batch
 }
 
+// repairClass selects a datagram.RepairPolicy.
+type repairClass uint8
+
+const (
+	repairAsLink repairClass = iota
+	repairAsLossyPath
+	repairClassCount
+)
+
 // output is a connection's part of round.frames. An empty part stands for a tail loss probe.
 type output struct {
 	connection     *connection
 	start, end     int
 	delivery       datagram.Delivery
+	class          repairClass
 	needsLossProbe bool
 }
 
@@ -40,7 +50,8 @@ func (r *round) prepare() bool {
 	linkRate, isRedundant := srv.packetLimiter.AddSent(now, r.packetCount)
 	r.frames, r.packetCount = r.frames[:0], 0
 	r.pacer.Refill(now, linkRate, len(srv.sessions))
-	r.policy = datagram.NewRepairPolicy(isRedundant, srv.GetSendDelay(), len(srv.sessions))
+	r.policies[repairAsLink] = datagram.NewRepairPolicy(isRedundant, srv.GetSendDelay(), len(srv.sessions))
+	r.policies[repairAsLossyPath] = datagram.NewRepairPolicy(srv.packetLimiter.HasRoomForRedundancy(), srv.GetSendDelay(), len(srv.sessions))
 	status := srv.getStatus()
 	r.observeHealth(now, status)
 	startsScan := r.unscannedCount == 0 && !now.Before(r.nextScan)
@@ -52,7 +63,9 @@ func (r *round) prepare() bool {
 		c.isUrgent = false
 		r.appendOutput(c, now, status, r.pacer.HasBudget())
 	}
-	r.appendLossProbes(now, status)
+	for class := range repairClassCount {
+		r.appendLossProbes(class, now, status)
+	}
 	r.continueScan(now, status)
 	r.appendChanges(now, status)
 	r.scheduleNextRound(now)
@@ -72,7 +85,7 @@ func (r *round) finishOutputs(now time.Time) {
 		c := output.connection
 		c.isWriting, c.lossProbeTime = false, now
 		if output.needsLossProbe {
-			r.lossProbes.push(c, now)
+			r.lossProbes[output.class].push(c, now)
 		}
 		if c.isSkipped {
 			c.isSkipped = false
@@ -84,12 +97,12 @@ func (r *round) finishOutputs(now time.Time) {
 }
 
 // appendLossProbes sends the probes that are due. A probe takes the connection's queued changes along.
-func (r *round) appendLossProbes(now time.Time, status *protocol.Status) {
+func (r *round) appendLossProbes(class repairClass, now time.Time, status *protocol.Status) {
 	for r.hasRoom() && r.pacer.HasBudget() {
-		if dueTime, isFound := r.getNextLossProbe(r.policy); !isFound || dueTime.After(now) {
+		if sentAt, isFound := getFirstLossProbe(&r.lossProbes[class]); !isFound || now.Sub(sentAt) < r.policies[class].TailLossProbeDelay {
 			return
 		}
-		c := r.lossProbes.pop().connection
+		c := r.lossProbes[class].pop().connection
 		if c.isWriting { // That output renews the entry.
 			continue
 		}
@@ -125,7 +138,11 @@ func (r *round) appendChanges(now time.Time, status *protocol.Status) {
 			return
 		}
 		r.changes.remove(c)
-		r.appendOutput(c, now, status, true)
+		if c.nextDelta.After(now) {
+			r.changes.add(now, c.nextDelta, c.nextDelta, c)
+		} else {
+			r.appendOutput(c, now, status, true)
+		}
 	}
 }
 
@@ -137,8 +154,10 @@ func (r *round) scheduleNextRound(now time.Time) {
 		wait.Signal(r.signal)
 	}
 	wakeTime := r.nextScan
-	if dueTime, isFound := r.getNextLossProbe(r.policy); isFound && dueTime.Before(wakeTime) {
-		wakeTime = dueTime
+	for class, policy := range r.policies {
+		if sentAt, isFound := getFirstLossProbe(&r.lossProbes[class]); isFound && wakeTime.Sub(sentAt) > policy.TailLossProbeDelay {
+			wakeTime = sentAt.Add(policy.TailLossProbeDelay)
+		}
 	}
 	if len(r.changes.held) > 0 && r.changes.held[0].release.Before(wakeTime) {
 		wakeTime = r.changes.held[0].release
@@ -170,6 +189,7 @@ func (r *round) appendOutput(c *connection, now time.Time, status *protocol.Stat
 			reason = causeBackupDelta
 		}
 		r.pacer.AddPackets(countPackets(len(r.frames) - start))
+		c.nextDelta = now.Add(time.Duration(c.interval.Load()))
 	}
 	if c.probedVersion != probedVersion {
 		delivery = datagram.DeliveryUrgent
@@ -190,7 +210,11 @@ func (r *round) appendOutput(c *connection, now time.Time, status *protocol.Stat
 }
 
 func (r *round) addOutput(c *connection, start int, delivery datagram.Delivery) {
-	r.outputs, c.isWriting = append(r.outputs, output{connection: c, start: start, end: len(r.frames), delivery: delivery}), true
+	added := output{connection: c, start: start, end: len(r.frames), delivery: delivery}
+	if c.isLossy.Load() {
+		added.class = repairAsLossyPath
+	}
+	r.outputs, c.isWriting = append(r.outputs, added), true
 	r.packetCount += countPackets(len(r.frames) - start)
 }
 
@@ -203,7 +227,7 @@ func (r *round) write() {
 	for index := range r.outputs {
 		output := &r.outputs[index]
 		c := output.connection
-		output.needsLossProbe = !c.stream.Send(now, r.frames[output.start:output.end], output.delivery, r.policy, &r.batch).IsZero()
+		output.needsLossProbe = !c.stream.Send(now, r.frames[output.start:output.end], output.delivery, r.policies[output.class], &r.batch).IsZero()
 		// Datagrams repair their own stream, and on TCP the next delta reveals the loss of one.
 		if output.delivery == datagram.DeliveryReliable && !c.stream.IsActive() {
 			c.scheduleTailLossProbe()

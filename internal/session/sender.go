@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/protocol"
-	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -40,7 +39,8 @@ type sender struct {
 	// urgent has the connections whose frames need no budget.
 	urgent timedQueue
 	// lossProbes has the connections that may need a tail loss probe, by the time of their last datagram.
-	lossProbes timedQueue
+	// It is indexed by repairClass.
+	lossProbes [repairClassCount]timedQueue
 	// unsentAge is backlogAge without the time that the switches take.
 	unsentAge time.Duration
 	pacer     egress.Pacer
@@ -118,11 +118,11 @@ func (s *sender) startScan(now time.Time, status *protocol.Status) {
 	}
 }
 
-// getNextLossProbe returns when the first valid entry of lossProbes is due, or false. It requires Server.mutex.
-func (s *sender) getNextLossProbe(policy datagram.RepairPolicy) (time.Time, bool) {
-	for ; !s.lossProbes.isEmpty(); s.lossProbes.pop() {
-		if first := s.lossProbes.items[s.lossProbes.firstIndex]; first.time.Equal(first.connection.lossProbeTime) && first.connection.state != stateEnded {
-			return first.time.Add(policy.TailLossProbeDelay), true
+// getFirstLossProbe returns the time of the first valid entry of probes, or false. It requires Server.mutex.
+func getFirstLossProbe(probes *timedQueue) (time.Time, bool) {
+	for ; !probes.isEmpty(); probes.pop() {
+		if first := probes.items[probes.firstIndex]; first.time.Equal(first.connection.lossProbeTime) && first.connection.state != stateEnded {
+			return first.time, true
 		}
 	}
 	return time.Time{}, false

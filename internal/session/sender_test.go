@@ -80,6 +80,7 @@ func (f *senderFixture) addSession(index int) {
 		}
 		return true
 	})
+	c.path = srv.paths.AddSession(netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}))
 	c.subscriber = srv.store.Subscribe(c.hypervisor, view.NewInventory(nil, nil, true), c.recordChange)
 	srv.sessions[c.hypervisor], srv.sender.connections = c, append(srv.sender.connections, c)
 }
@@ -191,5 +192,27 @@ func TestSendDelayShowsAWaitForTheLink(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Less(t, f.getCompletionTime(t, lastSessionIndex, start), egress.OverloadQueueTime+tickInterval)
 		require.Zero(t, f.server.GetSendDelay())
+	})
+}
+
+func TestLossesOfOneHostSpaceOnlyItsOwnDeltas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const changeCount = 50
+		f := newSenderFixture(t)
+		starved, start := f.server.sessions["0"], time.Now()
+		for range changeCount {
+			for range 100 {
+				starved.addFeedback(time.Now(), time.Millisecond, 2)
+			}
+			f.publishChange(wideTenant)
+			time.Sleep(20 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		require.InDelta(t, changeCount/2, len(f.listDelays(0, start)), 2)
+		require.Equal(t, f.version, f.server.ListSessions()[0].SentVersion)
+		require.Len(t, f.listDelays(1, start), changeCount)
+		_, isRedundant := f.server.packetLimiter.AddSent(time.Now(), 0)
+		require.False(t, isRedundant)
+		require.True(t, starved.isLossy.Load())
 	})
 }

@@ -92,8 +92,9 @@ type Server struct {
 	config           Config
 	tlsConfig        *tls.Config
 	sender           *sender
-	streams          sync.Map // The *datagram.Sender of each session ID.
+	streams          sync.Map // The *connection of each session ID.
 	packetLimiter    egress.PacketLimiter
+	paths            egress.PathTable
 	traffic          trafficCounters
 	holdDown         holdDown
 	frameBudget      frameBudget

@@ -111,6 +111,6 @@ func (c *connection) finishSample(now time.Time) {
 	if info, err := tcpinfo.Get(c.transport.socket); err == nil {
 		c.lostCount = max(previousCount, int(info.Total_retrans)-int(info.Dsack_dups))
 	}
-	c.server.packetLimiter.AddFeedback(now, now.Sub(c.sampleStart), c.lostCount-previousCount)
+	c.addFeedback(now, now.Sub(c.sampleStart), c.lostCount-previousCount)
 	c.sampleStart = time.Time{}
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -173,4 +174,18 @@ func TestBlockedDatagramsCauseNoFailover(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAgentWithoutAUDPSocketStaysOnTheConnection(t *testing.T) {
+	simulate(t, 1, 3, func(w *world) {
+		generator, h := intenttest.NewGenerator(1), w.addHypervisor(intenttest.ListHypervisors()[0])
+		h.config.DialDatagram = func(agent.Controller, net.Conn) (net.Conn, error) { return nil, syscall.EMFILE }
+		h.startAgent()
+		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); {
+			w.log.append(intent.NewTransactionCommand(generator.GenerateRequest()))
+			w.waitForDelivery(1500 * time.Millisecond)
+		}
+		require.Equal(w.t, uint64(1), h.agent.GetStatus().Snapshots)
+		require.Zero(w.t, w.rankControllers(h)[0].getSessionServer().GetStatistics().DatagramSessions)
+	})
 }

@@ -93,7 +93,18 @@ func (l *PacketLimiter) AddSent(now time.Time, packetCount int) (packetRate floa
 	defer l.mutex.Unlock()
 	l.sentCount += packetCount
 	isLossy := l.recentLossCount >= minLossCount && now.Sub(l.lastLoss) < lossyDuration
-	return l.getRate(), isLossy && !l.hasQueue && l.getRate() > getPeakRate(l.sessionCount)/2
+	return l.getRate(), isLossy && l.hasRoomForRedundancy()
+}
+
+// HasRoomForRedundancy reports whether the datagrams of a lossy path may repeat earlier messages.
+func (l *PacketLimiter) HasRoomForRedundancy() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.hasRoomForRedundancy()
+}
+
+func (l *PacketLimiter) hasRoomForRedundancy() bool {
+	return !l.hasQueue && l.getRate() > getPeakRate(l.sessionCount)/2
 }
 
 func getPeakRate(sessionCount int) float64 {
