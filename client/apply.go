@@ -72,7 +72,7 @@ func (c *Client) ApplyWithResponse(ctx context.Context, request *holdfastv1.Appl
 	}
 	switch result := state.run(); {
 	case result != nil:
-		return result.response, c.pool.completeRejection(ctx, payload, result.err)
+		return result.response, result.err
 	case state.isUncertain:
 		return nil, fmt.Errorf("%w (request_id %q): %w", ErrOutcomeUnknown, complete.RequestId, state.getError())
 	}

@@ -33,20 +33,18 @@ func (e *endpoint) getRank() health {
 }
 
 // watchRouting passes the controller's updates to owner until the stream ends. While there
-// is no stream, as with a controller of an earlier release, the probes supply the same data.
+// is no stream, the probes supply the same data.
 func (e *endpoint) watchRouting(ctx context.Context, owner *pool) {
 	stream, err := e.clusterStub.WatchRouting(ctx, connect.NewRequest(&holdfastv1.WatchRoutingRequest{}))
 	if err == nil {
 		for stream.Receive() {
 			owner.recordRouting(e, stream.Msg())
 		}
-		err = stream.Err()
 		_ = stream.Close() // The stream has ended already.
 	}
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
 	e.isRoutingStreamed = false
-	e.lacksWatchRouting.Store(connect.CodeOf(err) == connect.CodeUnimplemented)
 	e.hasWatch.Store(false)
 }
 

@@ -140,19 +140,6 @@ func (c *fakeController) List(context.Context, *connect.Request[holdfastv1.ListR
 	return connect.NewResponse(&holdfastv1.ListResponse{Resources: []*holdfastv1.Resource{{Kind: &holdfastv1.Resource_Port{Port: port}}}}), nil
 }
 
-func TestListFailsIfAControllerIgnoresAFilter(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
-	}
-	apiClient := startFakeCluster(t, 1).newUnaryClient(t, false)
-	_, err := apiClient.List(t.Context(), &holdfastv1.ListRequest{Id: "p", Labels: map[string]string{"owner": "a"}})
-	require.NoError(t, err)
-	for _, request := range []*holdfastv1.ListRequest{{Id: "q"}, {Labels: map[string]string{"owner": "b"}}, {Labels: map[string]string{"absent": ""}}} {
-		_, err = apiClient.List(t.Context(), request)
-		require.ErrorContains(t, err, "cannot filter")
-	}
-}
-
 func TestWaitForVersionDoesNotContinueInARestoredCluster(t *testing.T) {
 	if virtualtime.Delegate(t) {
 		return

@@ -55,26 +55,13 @@ func (c *Client) ListPage(ctx context.Context, request *holdfastv1.ListRequest, 
 			}
 		}
 	}
-	// A controller of an earlier release ignores a filter that it does not know.
-	failsFilter := func(resource *holdfastv1.Resource) bool {
-		for key, expected := range request.Labels {
-			if value, found := resource.GetLabels()[key]; !found || value != expected {
-				return true
-			}
-		}
-		return request.Id != "" && resource.GetID() != request.Id
-	}
 	switch {
 	case connect.CodeOf(err) == connect.CodeOutOfRange:
 		return nil, fmt.Errorf("%w: %w", ErrCompacted, err)
 	case err != nil:
 		return nil, err
-	case request.Version != 0 && page.Msg.Version != request.Version:
-		return nil, fmt.Errorf("a page has version %d, expected %d: the controller's release cannot list at one version", page.Msg.Version, request.Version)
 	case historyID != 0 && page.Msg.HistoryId != 0 && page.Msg.HistoryId != historyID:
 		return nil, fmt.Errorf("%w: a page has history_id %d, expected %d", ErrCompacted, page.Msg.HistoryId, historyID)
-	case slices.ContainsFunc(page.Msg.Resources, failsFilter):
-		return nil, errors.New("a page has a resource that does not match: the controller's release cannot filter by labels or id")
 	}
 	return page.Msg, nil
 }
@@ -197,7 +184,7 @@ func receiveStream[Response any](ctx context.Context, owner *pool, target *endpo
 			}
 		}
 	}()
-	stream, err := open(ctx, owner.newWatchStub(target))
+	stream, err := open(ctx, newIntentStub(target))
 	if err != nil {
 		return err
 	}

@@ -166,8 +166,8 @@ func (l *link) handleWelcome(payload []byte) error {
 	if err := l.pendingWelcome.UnmarshalVT(payload); err != nil {
 		return err
 	}
-	if version := l.pendingWelcome.ProtocolVersion; version < protocol.Version2 {
-		return fmt.Errorf("the controller has protocol version %d, expected at least %d: upgrade it first", version, protocol.Version2)
+	if version := l.pendingWelcome.ProtocolVersion; version < protocol.MinVersion {
+		return fmt.Errorf("the controller has protocol version %d, expected at least %d: upgrade it first", version, protocol.MinVersion)
 	}
 	l.processID.Store(l.pendingWelcome.ProcessId)
 	l.update(func(s *selector) {

@@ -22,10 +22,8 @@ import (
 // derives from the command's, so a repeated command finds their outcomes, although its operations then differ.
 // A command that ends without a transaction records that as its last attempt: with a probe if it fails, and with a marker if it succeeds.
 
-// reusedRequestIDPattern matches the rejection of such an attempt. A controller of the previous release omits the outcome.
-var reusedRequestIDPattern = regexp.MustCompile(`was already used for a request with a different payload(, which was (?:rejected|applied at version (\d+)))?$`)
-
-var errOutcomeNotReported = errors.New("has an outcome that the controller's release does not report: read the resources")
+// reusedRequestIDPattern matches the rejection of such an attempt.
+var reusedRequestIDPattern = regexp.MustCompile(`was already used for a request with a different payload, which was (?:rejected|applied at version (\d+))$`)
 
 // applyAttempt sends selected as attempt number attemptIndex of request, whose operations are items. If an earlier run of the command has
 // made that attempt with other operations, it returns that run's outcome, and sends only probes, so that a failed command stays failed.
@@ -40,31 +38,15 @@ func (o *operator) applyAttempt(request *holdfastv1.ApplyRequest, items, selecte
 			return writeResult{}, newExitError(exitInvalid, "the earlier command with --request-id %s has failed and changed nothing; use another request ID", request.RequestId)
 		case match == nil:
 			return writeResult{Version: response.GetVersion(), Changes: response.GetChanges()}, err
-		case match[2] != "":
-			version, err := strconv.ParseUint(match[2], 10, 64)
+		case match[1] != "":
+			version, err := strconv.ParseUint(match[1], 10, 64)
 			return writeResult{Version: version}, err
 		}
 		// The ID has an outcome, so no request with it is executed. One with the recorded operations gets that outcome.
 		if _, err = o.applyItems(attempt, newUnchangedMarker(items)); mayBeVersionConflict(err) {
 			return writeResult{Unchanged: true, isEarlierOutcome: true}, nil
-		} else if match[1] == "" {
-			for _, candidate := range [][]intentfile.Item{newProbe(items), items} {
-				if matchReusedRequestID(err) != nil {
-					response, err = o.applyItems(attempt, candidate)
-				}
-			}
-			if matchReusedRequestID(err) != nil {
-				var recorded []intentfile.Item
-				if recorded, err = o.findRecordedDeletes(request, items, attemptIndex); err != nil {
-					return writeResult{}, err
-				}
-				response, err = o.applyItems(attempt, recorded)
-			}
-			if matchReusedRequestID(err) != nil {
-				return writeResult{}, newExitError(exitOutcomeUnknown, "an earlier attempt with --request-id %s %w", request.RequestId, errOutcomeNotReported)
-			}
 		}
-		if matchReusedRequestID(err) == nil && !mayBeVersionConflict(err) {
+		if matchReusedRequestID(err) == nil {
 			return writeResult{Version: response.GetVersion()}, err
 		}
 	}
@@ -130,7 +112,7 @@ func (o *operator) recordOutcome(request *holdfastv1.ApplyRequest, items []inten
 		record = newUnchangedMarker(items)
 	}
 	earlier, err := o.applyAttempt(request, items, record, attemptIndex)
-	if mayBeVersionConflict(err) || failure == nil && (earlier.Unchanged || errors.Is(err, errOutcomeNotReported)) {
+	if mayBeVersionConflict(err) || failure == nil && earlier.Unchanged {
 		return result, failure
 	}
 	return earlier, err
@@ -164,21 +146,10 @@ func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []int
 			return writeResult{}, err
 		}
 	}
-	isRecorded, nextReadIndex := o.needsRecordedVersions(request), 0
-	var versions []uint64
 	var conflict error
 	for attemptIndex, deadline := 0, time.Now().Add(o.timeout); ; attemptIndex++ {
-		var err error
-		switch {
-		case !isRecorded: // After a conflict the targets are being written, so the reads must be recent.
-			versions, err = o.readVersions(items, conflict != nil)
-		case attemptIndex == nextReadIndex:
-			// A conflict names one target, and a read costs one request for each, so reads follow at attempts 4, 16, 64 and so on.
-			nextReadIndex = 4 * max(1, attemptIndex)
-			versions, err = o.readRecordedVersions(request, items, attemptIndex)
-		default:
-			err = updateVersion(versions, conflict)
-		}
+		// After a conflict the targets are being written, so the reads must be recent.
+		versions, err := o.readVersions(items, conflict != nil)
 		if err != nil {
 			return writeResult{}, err
 		}
@@ -199,11 +170,7 @@ func (o *operator) deleteAllOrFail(request *holdfastv1.ApplyRequest, items []int
 		case notFound != nil:
 			return result, notFound
 		case time.Now().After(deadline):
-			failure := fmt.Errorf("%w\nthe resources kept changing for %s; --ignore-not-found deletes them regardless", conflict, o.timeout)
-			if isRecorded && mayBeRepeated { // A repetition would rebuild every attempt, and continue.
-				return o.recordOutcome(request, items, attemptIndex+1, result, failure)
-			}
-			return result, failure
+			return result, fmt.Errorf("%w\nthe resources kept changing for %s; --ignore-not-found deletes them regardless", conflict, o.timeout)
 		}
 	}
 }

@@ -42,11 +42,6 @@ func (o *operator) applyWithFileVersions(request *holdfastv1.ApplyRequest, items
 			conflict = fmt.Errorf("%w\nthe resource has changed since the file was written: get it again, or pass --force to discard that change", conflict)
 		default:
 			isFinal, rejectedCount = false, len(pending)
-			if o.needsRecordedVersions(request) {
-				if pending, err = o.findRecordedDeletes(request, items, attemptIndex); err != nil {
-					return writeResult{}, err
-				}
-			}
 			result, conflict = o.applyAttempt(request, items, pending, attemptIndex)
 		}
 		if isFinal && mayBeRepeated {
@@ -73,17 +68,7 @@ func (o *operator) findPendingItems(items []intentfile.Item) (pending []intentfi
 			pending = append(pending, item)
 		}
 	}
-	if len(pending) > 0 || version != 0 {
-		return pending, version, nil
-	}
-	// The reads may have different versions. A dry run shows that all of them hold at one.
-	confirmation := client.NewApplyRequest()
-	confirmation.DryRun = true
-	response, err := o.applyItems(confirmation, withExpectedVersions(items, func(index int) uint64 { return current[index].GetVersion() }))
-	if isVersionConflict(err) {
-		err = newExitError(exitUnavailable, "the resources could not be read at one version: %w", err)
-	}
-	return nil, response.GetVersion(), err
+	return pending, version, nil
 }
 
 func hasExplicitVersion(item intentfile.Item) bool {
@@ -119,8 +104,7 @@ func (o *operator) readTargets(items []intentfile.Item) ([]*holdfastv1.Resource,
 var errCaughtUp = errors.New("the watch has reached the version")
 
 // readTargetsAtOneVersion is readTargets with the changes since its start applied. So the result is the
-// state at the returned version, which is recent however long the reads have taken. The version is 0, and the
-// result that of readTargets, if the controllers' release has no Watch.
+// state at the returned version, which is recent however long the reads have taken.
 func (o *operator) readTargetsAtOneVersion(items []intentfile.Item) (resources []*holdfastv1.Resource, version uint64, err error) {
 	versionRequest := &holdfastv1.ListRequest{Kind: "hypervisor", PageSize: 1}
 	start, err := callAPI(o, o.client.Intent().List, versionRequest)
@@ -157,8 +141,6 @@ func (o *operator) readTargetsAtOneVersion(items []intentfile.Item) (resources [
 	})
 	if errors.Is(err, client.ErrCompacted) { // A controller has restarted meanwhile.
 		return nil, 0, newExitError(exitUnavailable, "the resources could not be read at one version: %w", err)
-	} else if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return resources, 0, nil
 	} else if !errors.Is(err, errCaughtUp) {
 		return nil, 0, err
 	}

@@ -43,8 +43,8 @@ func (o *operator) readFlows(request *holdfastv1.ListFlowsRequest) (*holdfastv1.
 	for stream.Receive() {
 		table.Flows, table.Version = append(table.Flows, stream.Msg().GetFlows()...), stream.Msg().GetVersion()
 	}
-	// A controller of the first release has only ListFlows, and only a unary call fails over after a refusal.
-	if code := connect.CodeOf(stream.Err()); len(table.Flows) == 0 && (code == connect.CodeUnimplemented || code == connect.CodeUnavailable) {
+	// Only a unary call fails over after a refusal.
+	if len(table.Flows) == 0 && connect.CodeOf(stream.Err()) == connect.CodeUnavailable {
 		return callAPI(o, o.client.Switches().ListFlows, request)
 	}
 	return table, stream.Err()

@@ -145,7 +145,7 @@ func TestDrainedVotersDoNotKeepElectingASlowOne(t *testing.T) {
 
 // A verdict needs the votes of both followers, which run different releases.
 func TestVerdictsFormDuringAnUpgrade(t *testing.T) {
-	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinaryAt(t, release.ThirdCommit)
+	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinary(t)
 	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 3, Binary: releasedBinary})
 	leader, followers := f.findRoles()

@@ -19,8 +19,6 @@ import (
 // A raise cannot be undone, so the agents first check their hosts for what the flows of the new feature version require.
 
 const (
-	// firstCheckingFeatureVersion is supported by exactly the agents that answer KIND_CHECK_FEATURE_VERSION.
-	firstCheckingFeatureVersion = intent.FeatureVersion3
 	// hostCheckReuseFactor is the time for which status reuses a check, as a multiple of that check's duration.
 	// A small cluster thus gets a current result, and a polled large one spends a tenth of its time in checks.
 	hostCheckReuseFactor = 10
@@ -49,8 +47,6 @@ func (c *controller) checkHosts(ctx context.Context, target uint32, agents []*ho
 		case !agent.Registered || agent.State == agentUnconnected && !snapshot.MayHaveHadAgent(agent.Hypervisor):
 		case agent.State == agentUnconnected:
 			addUnchecked(agent.Hypervisor, "no agent is connected")
-		case agent.SupportedFeatureVersion < firstCheckingFeatureVersion:
-			addUnchecked(agent.Hypervisor, "its agent is of a release without this check")
 		default:
 			query.Hypervisors = append(query.Hypervisors, agent.Hypervisor)
 			if agent.State == agentStale {

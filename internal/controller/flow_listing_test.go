@@ -110,7 +110,7 @@ func TestConcurrentListingsAreWholeOrRefused(t *testing.T) {
 
 func TestAgentOfThePreviousReleaseIsListedInPages(t *testing.T) {
 	t.Parallel()
-	previousBinary := release.GetBinaryAt(t, release.SecondCommit)
+	previousBinary := release.GetBinary(t)
 	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: 1})
 	f.Binary = previousBinary
 	f.startFleet(1)

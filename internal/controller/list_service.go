@@ -34,18 +34,15 @@ func splitPageToken(pageToken string) (historyID, version uint64, position strin
 	return historyID, version, position
 }
 
-// formatPageToken omits the history ID while the next page may come from a controller of the previous release.
-func (c *controller) formatPageToken(page *holdfastv1.ListResponse) string {
-	if c.machine.GetSettings().FeatureVersion < intent.FeatureVersion4 {
-		return fmt.Sprintf("%d/%s", page.Version, page.NextPageToken)
-	}
+func formatPageToken(page *holdfastv1.ListResponse) string {
 	return fmt.Sprintf("%0*d%d/%s", historyIDDigitCount, page.HistoryId, page.Version, page.NextPageToken)
 }
 
 func (s intentService) List(ctx context.Context, call *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
 	response, err := s.listPage(ctx, call)
-	// After out_of_range without a version, Client.List of the previous release repeats its request at once, token included.
-	if connect.CodeOf(err) == connect.CodeOutOfRange && call.Msg.Version == 0 && isEarlierClient(call.Header()) {
+	// docs/api.md promises this code to a generated stub without a schema version.
+	schemaVersion, _ := apiserver.ParseSchemaVersion(call.Header()) // An invalid header gives 0.
+	if connect.CodeOf(err) == connect.CodeOutOfRange && call.Msg.Version == 0 && schemaVersion == holdfastv1.BaseSchemaVersion {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.Unwrap(err))
 	}
 	return response, err
@@ -105,13 +102,8 @@ func (s intentService) listPage(ctx context.Context, call *connect.Request[holdf
 		}
 	}
 	trimPage(response)
-	if response.NextPageToken == "" && mayBeEarlierExport(request, call.Header()) {
-		if response.NextPageToken, err = checkEarlierExport(snapshot, filter, position); err != nil {
-			return nil, err
-		}
-	}
 	if response.NextPageToken != "" {
-		response.NextPageToken = s.formatPageToken(response)
+		response.NextPageToken = formatPageToken(response)
 	}
 	return connect.NewResponse(response), nil
 }

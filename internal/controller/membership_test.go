@@ -189,7 +189,7 @@ func TestStatusOfAnEmptyDiskNamesTheSurvivingLog(t *testing.T) {
 }
 
 func TestControllerThatLacksTheFeatureVersionGetsNoVote(t *testing.T) {
-	releasedBinary := release.GetBinaryAt(t, release.ThirdCommit)
+	releasedBinary := release.GetBinary(t)
 	f := startFixture(t, cluster.Options{VoterCount: 1})
 	admin := f.dial(f.Controllers[0])
 	joiner, member := f.prepareController()
@@ -248,7 +248,7 @@ func TestStatusAndClientNoticeTwoForcedQuorums(t *testing.T) {
 }
 
 func TestDiskFromBeforeAnUpgradeRejoinsAfterTheRaise(t *testing.T) {
-	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinaryAt(t, release.ThirdCommit)
+	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinary(t)
 	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 3, Binary: releasedBinary})
 	restored, rebooted := f.Controllers[0], f.Controllers[1]
@@ -257,7 +257,7 @@ func TestDiskFromBeforeAnUpgradeRejoinsAfterTheRaise(t *testing.T) {
 	f.startControllers(restored)
 	f.requireNoError(f.WaitUntilReady(f.ctx))
 
-	// The rejoin changes the membership under a leader that records no ancestors.
+	// The rejoin changes the membership under the previous release.
 	f.powerOff(rebooted)
 	f.startControllers(rebooted)
 	f.requireNoError(f.WaitUntilReady(f.ctx))
@@ -265,7 +265,7 @@ func TestDiskFromBeforeAnUpgradeRejoinsAfterTheRaise(t *testing.T) {
 		f.requireNoError(f.ReplaceBinary(f.ctx, controller, currentBinary))
 	}
 	f.waitUntil(func() error {
-		return getCallError(f, f.dial(rebooted).RaiseFeatureVersion, &holdfastv1.RaiseFeatureVersionRequest{FeatureVersion: intent.FeatureVersion4})
+		return getCallError(f, f.dial(rebooted).RaiseFeatureVersion, &holdfastv1.RaiseFeatureVersionRequest{FeatureVersion: intent.SupportedFeatureVersion})
 	})
 	f.apply(putNetwork("shared", "10.0.0.0/24"), putHypervisor(0), putPort(0))
 

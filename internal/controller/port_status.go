@@ -95,9 +95,6 @@ func (c *controller) runSwitchStateRound() {
 			defer cancel()
 			master := c.peers.GetRelayingClient(member)
 			response, err := master.ListSwitchStates(ctx, connect.NewRequest(requests[member.Name]))
-			if connect.CodeOf(err) == connect.CodeUnimplemented {
-				response, err = peers.AssembleSwitchStates(ctx, master)
-			}
 			if err == nil { // Otherwise the member's reports expire.
 				c.ports.tracker.RecordResponse(time.Now(), member.Name, requests[member.Name], response.Msg)
 			}

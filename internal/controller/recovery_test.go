@@ -385,7 +385,7 @@ func TestForceQuorumIsAllOrNothing(t *testing.T) {
 
 // With one of three down, each restart needs the record of the other release to resume.
 func TestRuntimeRecordSurvivesAnUpgradeAndADowngrade(t *testing.T) {
-	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinaryAt(t, release.ThirdCommit)
+	currentBinary, releasedBinary := clustertest.GetBinary(t), release.GetBinary(t)
 	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 3, Binary: releasedBinary})
 	f.apply(putNetwork("shared", "10.0.0.0/24"), putHypervisor(0), putPort(0))

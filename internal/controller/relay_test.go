@@ -20,7 +20,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
@@ -132,7 +131,7 @@ func TestFollowerKnowsThePortsOfAFollowerThatItCannotReach(t *testing.T) {
 
 // waitAcrossACutLink returns a wait through one non-voter for a switch of another, which it cannot reach. The only voter runs the previous release.
 func waitAcrossACutLink(t *testing.T, nonVoterCount int, timeoutMs uint32) *holdfastv1.WaitForVersionResponse {
-	previousBinary := release.GetBinaryAt(t, release.ThirdCommit)
+	previousBinary := release.GetBinary(t)
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: nonVoterCount, FeatureVersion: intent.FeatureVersion3})
 	leader, asked, master := f.Controllers[0], f.Controllers[1], f.Controllers[2]
 	for _, controller := range f.Controllers {
@@ -164,13 +163,6 @@ func waitAcrossACutLink(t *testing.T, nonVoterCount int, timeoutMs uint32) *hold
 func TestAnotherMemberRelaysForALeaderOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	require.True(t, waitAcrossACutLink(t, 3, 20_000).Reached)
-}
-
-func TestWaitCrossesACutLinkWithoutAnUpgradedRelay(t *testing.T) {
-	// The wait succeeds if a loaded machine makes the agent change masters.
-	knownbug.ExpectIntermittentFailure(t, "the switch counts as lagging", func(t *testing.T) {
-		require.True(t, waitAcrossACutLink(t, 2, 3_000).Reached, "the switch counts as lagging")
-	})
 }
 
 func TestDrainWaitsForAFollowerThatItCannotReach(t *testing.T) { requireDrainAcrossACutLink(t, 0) }

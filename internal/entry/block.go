@@ -25,7 +25,7 @@ const (
 	// OperationDelete carries keys.
 	OperationDelete Operation = 4
 	// OperationPackedPut and OperationPackedDelete are shorter forms of the two
-	// above, from agent protocol 3 on. A Decoder returns the plain ones.
+	// above. A Decoder returns the plain ones.
 	OperationPackedPut    Operation = 5
 	OperationPackedDelete Operation = 6
 	// OperationDeleteFingerprints deletes the entries with some fingerprints,

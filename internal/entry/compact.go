@@ -27,9 +27,9 @@ var compactorPool = sync.Pool{New: func() any { return new(compactor) }}
 
 // Compact returns blocks with the same effect as chunks, in which each key
 // occurs once and each partition is contiguous. chunks must come from an
-// Encoder. With isPacked the result may have packed blocks. It omits the
+// Encoder. The result may have packed blocks. It omits the
 // partitions for which isOmitted, which may be nil, is true.
-func Compact(chunks []Chunk, isPacked bool, isOmitted func(PartitionID) bool) []Chunk {
+func Compact(chunks []Chunk, isOmitted func(PartitionID) bool) []Chunk {
 	c := compactorPool.Get().(*compactor)
 	defer compactorPool.Put(c)
 	c.blocks = slices.AppendSeq(c.blocks[:0], DecodeBlocks(chunks))
@@ -43,14 +43,14 @@ func Compact(chunks []Chunk, isPacked bool, isOmitted func(PartitionID) bool) []
 			}
 		}
 		if isOmitted == nil || !isOmitted(c.blocks[start].Partition) {
-			c.encodePartition(c.blocks[start:end], isPacked, &encoder)
+			c.encodePartition(c.blocks[start:end], &encoder)
 		}
 	}
 	return encoder.Finish()
 }
 
 // encodePartition adds the net effect of one partition's blocks, of which only the first may be a Replace.
-func (c *compactor) encodePartition(blocks []Block, isPacked bool, encoder *Encoder) {
+func (c *compactor) encodePartition(blocks []Block, encoder *Encoder) {
 	c.changes, c.puts, c.deletions = c.changes[:0], c.puts[:0], c.deletions[:0]
 	var fingerprints []uint64
 	for _, block := range blocks {
@@ -90,21 +90,19 @@ func (c *compactor) encodePartition(blocks []Block, isPacked bool, encoder *Enco
 	case len(c.changes) == 0: // Any other block unmarks the partition too.
 		encoder.Keep(partition)
 	}
-	c.encodeSorted(OperationDelete, partition, c.deletions, isPacked, encoder)
-	c.encodeSorted(OperationPut, partition, c.puts, isPacked, encoder)
+	c.encodeSorted(OperationDelete, partition, c.deletions, encoder)
+	c.encodeSorted(OperationPut, partition, c.puts, encoder)
 }
 
 // encodeSorted adds blocks of OperationPut or OperationDelete for entries, whose keys
-// ascend strictly. With isPacked, each block takes the shorter of the two forms.
-func (c *compactor) encodeSorted(operation Operation, partition PartitionID, entries []Entry, isPacked bool, encoder *Encoder) {
+// ascend strictly. Each block takes the shorter of the two forms.
+func (c *compactor) encodeSorted(operation Operation, partition PartitionID, entries []Entry, encoder *Encoder) {
 	hasValues := operation == OperationPut
 	narrowCount := sort.Search(len(entries), func(index int) bool { return entries[index].IsWide() })
 	for block := range slices.Chunk(entries[:narrowCount], maxBlockCount) {
 		form := operation + OperationPackedPut - OperationPut
-		if isPacked {
-			c.payload = appendRuns(c.payload[:0], block, hasValues)
-		}
-		if !isPacked || len(c.payload) >= len(block)*operation.getItemSize() {
+		c.payload = appendRuns(c.payload[:0], block, hasValues)
+		if len(c.payload) >= len(block)*operation.getItemSize() {
 			form, c.payload = operation, c.payload[:0]
 			for _, entry := range block {
 				c.payload = binary.LittleEndian.AppendUint64(c.payload, entry.Key)

@@ -73,14 +73,11 @@ func TestCompactKeepsTheEffectAndNeverGrows(t *testing.T) {
 	for seed := range uint64(200) {
 		chunks, distinctCount := generateChunks(rand.New(rand.NewPCG(seed, 0)))
 		expected, _ := applyBlocks(chunks)
-		plain, packed := Compact(chunks, false, nil), Compact(chunks, true, nil)
-		for _, compacted := range [][]Chunk{plain, packed} {
-			actual, keyCount := applyBlocks(compacted)
-			require.True(t, maps.EqualFunc(expected, actual, maps.Equal), "seed %d", seed)
-			require.LessOrEqual(t, keyCount, distinctCount, "seed %d", seed)
-		}
-		require.LessOrEqual(t, GetSize(packed), GetSize(plain), "seed %d", seed)
-		require.LessOrEqual(t, GetSize(plain), GetSize(chunks), "seed %d", seed)
+		compacted := Compact(chunks, nil)
+		actual, keyCount := applyBlocks(compacted)
+		require.True(t, maps.EqualFunc(expected, actual, maps.Equal), "seed %d", seed)
+		require.LessOrEqual(t, keyCount, distinctCount, "seed %d", seed)
+		require.LessOrEqual(t, GetSize(compacted), GetSize(chunks), "seed %d", seed)
 	}
 }
 
@@ -102,7 +99,7 @@ func TestPackedEntriesTakeOnlyTheBitsThatVary(t *testing.T) {
 		}
 		var encoder Encoder
 		encoder.Replace(1, entries)
-		require.Less(t, float64(GetSize(Compact(encoder.Finish(), true, nil)))/entryCount, test.maxEntrySize, name)
+		require.Less(t, float64(GetSize(Compact(encoder.Finish(), nil)))/entryCount, test.maxEntrySize, name)
 	}
 }
 
@@ -113,7 +110,7 @@ func TestTruncatedPackedBlocksAreMalformed(t *testing.T) {
 	}
 	var encoder Encoder
 	encoder.Put(1, entries)
-	chunk := Compact(encoder.Finish(), true, nil)[0]
+	chunk := Compact(encoder.Finish(), nil)[0]
 	require.EqualValues(t, OperationPackedPut, chunk[0]&(1<<operationBits-1))
 	for length := range chunk {
 		_, _, err := new(Decoder).DecodeBlock(chunk[:length])
@@ -146,7 +143,7 @@ func encodeExample() Chunk {
 	encoder.DeleteFingerprints(1, []uint64{1 << 40, 77})
 	encoder.Delete(1, []uint64{1, 2, 3, 9})
 	encoder.Put(1, []Entry{{Key: 1<<60 | 1, Value: 0x0100}, {Key: 1<<60 | 2, Value: 0x0201}, {Key: 1<<60 | 5, Value: 0x0300}, {Key: 2 << 60, Value: 1 << 63}})
-	return Compact(encoder.Finish(), true, nil)[0]
+	return Compact(encoder.Finish(), nil)[0]
 }
 
 func TestCorruptPackedBlocksDecodeOrFail(t *testing.T) {

@@ -1,6 +1,7 @@
 package pipeline_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"regexp"
@@ -17,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/view"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 )
 
 // computeGoldenView returns the view of hv-0 for testdata/intent.yaml.
@@ -53,6 +55,17 @@ func TestEntriesAndFlowsOfReleasedFeatureVersionsAreUnchanged(t *testing.T) {
 		requireGoldenFile(t, fmt.Sprintf("entries-%d.golden", featureVersion), lines)
 		requireGoldenFile(t, fmt.Sprintf("table-%d.golden", featureVersion), flow.FormatTable(pipeline.New().Compile(slices.Values(records))))
 	}
+}
+
+// Open vSwitch reports a flow in the bytes that it was written in, so an agent that encodes it otherwise rewrites it.
+func TestOpenFlowEncodingOfReleasedFlowsIsUnchanged(t *testing.T) {
+	var lines []string
+	for _, current := range pipeline.New().Compile(slices.Values(computeGoldenView(t, intent.FeatureVersion4))) {
+		encoded := openflow.EncodeRule(current.Expand())
+		lines = append(lines, fmt.Sprintf("%d %d %x %x", encoded.Table, encoded.Priority, encoded.Match, encoded.Instructions))
+	}
+	slices.Sort(lines)
+	requireGoldenFile(t, "openflow-4.golden", []string{fmt.Sprintf("sha256=%x", sha256.Sum256([]byte(strings.Join(lines, "\n"))))})
 }
 
 func TestPackedFlagsChangeNoEntryAndOnlyTheFlowsThatUseThem(t *testing.T) {

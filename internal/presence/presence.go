@@ -131,7 +131,7 @@ func checkFilters(labels map[string]string, written writtenMessage, allowsZeroVa
 		return err
 	}
 	names := []string{"tenant", "network", "hypervisor", "security_group"}
-	// An encoder of the first release does not write id.
+	// A stub that was generated before id existed writes every field but that.
 	if written.getState("id") != Absent {
 		names = append(names, "id")
 	}

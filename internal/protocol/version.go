@@ -3,17 +3,13 @@ package protocol
 // The versions of the wire format. A session uses the highest that both ends
 // speak, and neither end sends a frame type, or relies on a field, of a later one.
 const (
-	// Version1 is that of the first release.
-	Version1 uint32 = 1
-	// Version2 adds the fields and frames that protocol.proto marks with it.
-	Version2 uint32 = 2
-	// Version3 adds the fields and frames that protocol.proto marks with it.
+	// Version3 has the fields and frames that protocol.proto marks with it, with 2 or with nothing.
 	Version3 uint32 = 3
 	// Version4 adds the fields and frames that protocol.proto marks with it.
 	Version4 uint32 = 4
 
 	// MinVersion and Version are the lowest and the highest that this release speaks.
-	MinVersion = Version1
+	MinVersion = Version3
 	Version    = Version4
 )
 
@@ -38,7 +34,3 @@ func (h *Hello) NegotiateVersion() (version uint32, isSupported bool) {
 	version = min(Version, max(h.ProtocolVersion, h.MaxProtocolVersion))
 	return version, version >= max(MinVersion, h.ProtocolVersion)
 }
-
-// GetFeatureVersionLimit returns the highest feature version that the agent
-// supports. The first release announces none, and supports version 1.
-func (h *Hello) GetFeatureVersionLimit() uint32 { return max(1, h.SupportedFeatureVersion) }

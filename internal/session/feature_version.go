@@ -21,7 +21,6 @@ const (
 
 // Release is what an agent's Hello says about its software.
 type Release struct {
-	// BuildVersion is empty for the first release.
 	BuildVersion string
 	// ProtocolVersion is the negotiated one.
 	ProtocolVersion uint32
@@ -40,7 +39,7 @@ type OutdatedAgent struct {
 func getRelease(hello *protocol.Hello) Release {
 	const maxBuildVersionLength = 64
 	version, _ := hello.NegotiateVersion()
-	return Release{fmt.Sprintf("%.*s", maxBuildVersionLength, hello.BuildVersion), version, hello.GetFeatureVersionLimit()}
+	return Release{fmt.Sprintf("%.*s", maxBuildVersionLength, hello.BuildVersion), version, hello.SupportedFeatureVersion}
 }
 
 // SetFeatureVersion ends the sessions of the agents that lack featureVersion,

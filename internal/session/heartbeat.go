@@ -79,10 +79,10 @@ func (c *connection) appendStatus(buffer []byte, status *protocol.Status, now ti
 		status.TransferProgress = 1 // The Acquire is queued too. The value is constant, so the agent's progress timeout runs.
 	}
 	c.hasReportedTransfer = status.TransferProgress != 0
-	c.isKnownAsQueued = c.hasReportedTransfer && !status.IsTransferring && c.release.ProtocolVersion >= protocol.Version3
+	c.isKnownAsQueued = c.hasReportedTransfer && !status.IsTransferring
 	// After a site's loss, the suspects would be nine tenths of each heartbeat.
 	suspects := status.Suspects
-	status.RepeatsSuspects = len(suspects) > 0 && c.release.ProtocolVersion >= protocol.Version3 && slices.EqualFunc(suspects, c.reportedSuspects, (*protocol.Suspect).EqualVT)
+	status.RepeatsSuspects = len(suspects) > 0 && slices.EqualFunc(suspects, c.reportedSuspects, (*protocol.Suspect).EqualVT)
 	if status.RepeatsSuspects {
 		status.Suspects = nil
 	}

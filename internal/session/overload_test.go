@@ -43,7 +43,7 @@ func overloadLink(t *testing.T, server *Server, duration time.Duration) {
 }
 
 func TestAcquireOnAnOverloadedLinkGetsRareHeartbeats(t *testing.T) {
-	for _, version := range []uint32{protocol.Version2, protocol.Version3} {
+	for _, version := range []uint32{protocol.Version3, protocol.Version4} {
 		synctest.Test(t, func(t *testing.T) {
 			c := &connection{server: newTestServer(), state: stateAcquiring, probe: &protocol.Probe{AcceptsRareHeartbeats: true}}
 			c.release.ProtocolVersion = version
@@ -55,7 +55,7 @@ func TestAcquireOnAnOverloadedLinkGetsRareHeartbeats(t *testing.T) {
 			require.True(t, c.needsFrequentHeartbeats(status), "the agent has not been told yet")
 			c.appendStatus(nil, status, time.Now())
 			require.EqualValues(t, 1, status.TransferProgress)
-			require.Equal(t, version < protocol.Version3, c.needsFrequentHeartbeats(status))
+			require.False(t, c.needsFrequentHeartbeats(status))
 		})
 	}
 }
@@ -135,7 +135,6 @@ func TestAgentThatCannotLeaveGetsRareHeartbeats(t *testing.T) {
 	server, now, status := newTestServer(), time.Now(), &protocol.Status{DetectsFailures: true}
 	server.drained.Store(true)
 	c := &connection{server: server, state: stateSnapshot, transferring: true, isKnownAsQueued: true, probe: &protocol.Probe{AcceptsRareHeartbeats: true}, sampleStart: now}
-	c.release.ProtocolVersion = protocol.Version3
 	(&round{sender: server.sender}).appendSessionFrames(c, now, status, true)
 	require.True(t, c.needsFrequentHeartbeats(status))
 	(&round{sender: server.sender}).appendSessionFrames(c, now.Add(2*time.Second), status, true)

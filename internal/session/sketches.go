@@ -18,7 +18,7 @@ const sketchTimeout = time.Second
 func (srv *Server) reconcileSnapshot(c *connection) {
 	needsSketches, size := false, 0
 	c.accessSnapshot(func() {
-		needsSketches = c.release.ProtocolVersion >= protocol.Version3 && srv.store.NeedsSketches(c.subscriber)
+		needsSketches = srv.store.NeedsSketches(c.subscriber)
 		size = c.subscriber.GetQueuedSize()
 	})
 	if !needsSketches {

@@ -83,18 +83,12 @@ func (c *connection) beginStreaming() takenSnapshot {
 }
 
 func (c *connection) encodeSnapshot(taken takenSnapshot) *transferContent {
-	srv, changes := c.server, c.compactChanges(taken.changes)
+	srv, changes := c.server, taken.changes.Compact()
 	srv.traffic.snapshotBytes.Add(uint64(changes.Size + entry.GetSize(taken.continuation)))
 	return &transferContent{
 		first: protocol.AppendMessage(nil, taken.begin), chunks: append(taken.continuation, changes.Chunks...),
 		last: protocol.AppendSnapshotEnd(nil, taken.begin, changes.Version, srv.getHistoryID(changes.Version), changes.Summary),
 	}
-}
-
-// compactChanges returns changes in the shortest form that c's agent decodes.
-// c has a session, so c.release is constant. The caller should not hold Server.mutex.
-func (c *connection) compactChanges(changes view.Changes) view.Changes {
-	return changes.Compact(c.release.ProtocolVersion >= protocol.Version3)
 }
 
 // recordSnapshotFallback reports a snapshot that a defect makes longer than

@@ -50,7 +50,7 @@ func (srv *Server) takeLargeDelta(c *connection) *transferContent {
 		return nil
 	}
 	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, changes.Version)
-	return &transferContent{chunks: c.compactChanges(changes).Chunks, last: c.appendDeltaFrame(nil, baseVersion, changes)}
+	return &transferContent{chunks: changes.Compact().Chunks, last: c.appendDeltaFrame(nil, baseVersion, changes)}
 }
 
 // transfer sends about size bytes as bulk, returns c to the sender, and reports success.

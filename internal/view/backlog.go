@@ -195,7 +195,7 @@ func (s *Store) getImage(index partitionIndex) *image {
 		var encoder entry.Encoder
 		encoder.Replace(p.getID(), s.collectEntries(p))
 		chunks := encoder.Finish()
-		s.images[index] = &image{p.getID(), chunks, sync.OnceValue(func() []entry.Chunk { return entry.Compact(chunks, true, nil) })}
+		s.images[index] = &image{p.getID(), chunks, sync.OnceValue(func() []entry.Chunk { return entry.Compact(chunks, nil) })}
 		p.hasImage = true
 	}
 	return s.images[index]

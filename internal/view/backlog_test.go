@@ -46,8 +46,13 @@ func TestLaggingSubscriberCostsAboutOneView(t *testing.T) {
 	}
 	require.Greater(t, currentSize, 5*maxViewSize, "the changes exceed the view")
 
-	changes := store.TakeChanges(lagging.subscriber, nil).Compact(false)
-	require.Less(t, changes.Size, maxViewSize*5/4)
+	changes := store.TakeChanges(lagging.subscriber, nil).Compact()
+	unpackedSize := 0
+	for block := range entry.DecodeBlocks(changes.Chunks) {
+		const headerSize = 4
+		unpackedSize += headerSize + block.Count*map[entry.Operation]int{entry.OperationPut: entry.EncodedSize, entry.OperationDelete: entry.EncodedSize / 2}[block.Operation]
+	}
+	require.Less(t, unpackedSize, maxViewSize*5/4)
 	lagging.applyChanges(t, changes, nil)
 	require.Less(t, waiting.subscriber.GetQueuedSize(), maxViewSize*5/4)
 	waiting.takeSnapshot(t, store)

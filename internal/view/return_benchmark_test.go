@@ -53,7 +53,7 @@ func estimateMinimumSize(change *reconcile.Change, input *reconcile.Input) (size
 	for id, current := range entries {
 		var encoder entry.Encoder
 		encoder.Put(id, current)
-		size += float64(entry.GetSize(entry.Compact(encoder.Finish(), true, nil))*addedCounts[id]) / float64(len(current))
+		size += float64(entry.GetSize(entry.Compact(encoder.Finish(), nil))*addedCounts[id]) / float64(len(current))
 		for index := range removedCounts[id] {
 			size += math.Log2(float64(len(current)-addedCounts[id]+removedCounts[id]-index)/float64(index+1)) / 8
 		}

@@ -71,10 +71,10 @@ type Changes struct {
 	imageStart int
 }
 
-// Compact returns equivalent changes without repeated keys, and with packed blocks if
-// isPacked is set. It leaves small changes as they are. It does not use the Store, so
+// Compact returns equivalent changes without repeated keys, in packed
+// blocks. It leaves small changes as they are. It does not use the Store, so
 // call it outside of the Store's lock: it takes about a millisecond for a whole view.
-func (c Changes) Compact(isPacked bool) Changes {
+func (c Changes) Compact() Changes {
 	if c.Size <= MaxSmallQueueSize {
 		return c
 	}
@@ -82,13 +82,9 @@ func (c Changes) Compact(isPacked bool) Changes {
 	for _, whole := range c.images {
 		isReplaced[whole.id] = true
 	}
-	chunks := entry.Compact(c.Chunks[:c.imageStart], isPacked, func(id entry.PartitionID) bool { return isReplaced[id] })
+	chunks := entry.Compact(c.Chunks[:c.imageStart], func(id entry.PartitionID) bool { return isReplaced[id] })
 	for _, whole := range c.images {
-		if isPacked {
-			chunks = append(chunks, whole.getPacked()...)
-		} else {
-			chunks = append(chunks, whole.chunks...)
-		}
+		chunks = append(chunks, whole.getPacked()...)
 	}
 	return Changes{Chunks: chunks, Size: entry.GetSize(chunks), Version: c.Version, Summary: c.Summary, imageStart: len(chunks)}
 }

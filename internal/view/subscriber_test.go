@@ -121,13 +121,13 @@ func (a *modelAgent) takeChanges(t *testing.T, store *view.Store) {
 	a.taken, a.isNotified = takeCompacted(store, a.subscriber), false
 }
 
-// takeCompacted returns the queued changes, the plain compacted ones or the packed ones, depending on the version.
+// takeCompacted returns the queued changes or the compacted ones, depending on the version.
 func takeCompacted(store *view.Store, subscriber *view.Subscriber) view.Changes {
 	changes := store.TakeChanges(subscriber, nil)
 	if changes.Version%3 == 0 {
 		return changes
 	}
-	return changes.Compact(changes.Version%3 == 1)
+	return changes.Compact()
 }
 
 // checkSubscribers applies requests while agents take changes, disconnect and subscribe at random.

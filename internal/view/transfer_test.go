@@ -22,7 +22,7 @@ type transfer struct {
 	store      *view.Store
 	hypervisor string
 	input      *reconcile.Input
-	// isPlain and declinesSketches select the forms of agent protocol 2.
+	// isPlain and declinesSketches leave out the compaction and the sketches.
 	isPlain, declinesSketches bool
 	// advance, unless nil, is called wherever a session releases the store's lock.
 	advance func()
@@ -84,7 +84,9 @@ func (x transfer) encodeFrames(cost *transferCost) (frames []protocol.Frame) {
 
 	var changes view.Changes
 	runLocked(func() { changes = x.store.TakeChanges(subscriber, nil) })
-	addDuration(&cost.unlockedTime, func() { changes = changes.Compact(!x.isPlain) })
+	if !x.isPlain {
+		addDuration(&cost.unlockedTime, func() { changes = changes.Compact() })
+	}
 	cost.downstreamSize += changes.Size
 	begin := &protocol.SnapshotBegin{Cluster: testCluster, Hypervisor: x.hypervisor, Epoch: changes.Version}
 	const headerSize = 5

@@ -52,7 +52,10 @@ func TestWideEntriesTravelInDeltasAndLeaveNothingBehind(t *testing.T) {
 		}
 		log.appendChanges(1 << (step % 7))
 		log.advanceStore(store, log.getVersion())
-		changes := store.TakeChanges(subscriber, nil).Compact(step%2 == 0)
+		changes := store.TakeChanges(subscriber, nil)
+		if step%2 == 0 {
+			changes = changes.Compact()
+		}
 		var frames []protocol.Frame
 		for _, chunk := range changes.Chunks {
 			frames = append(frames, protocol.Frame{Type: protocol.TypeBlocks, Payload: chunk})

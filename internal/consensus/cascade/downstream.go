@@ -109,18 +109,6 @@ func (d *Downstream) Assign(now time.Duration, upstream string) {
 	}
 }
 
-// AssignByRank stands in for a leader of release abd0186, which assigns nothing. As that
-// release does, it spreads the non-voters over followers by their rank among them.
-func (d *Downstream) AssignByRank(now time.Duration, leader string, followers []string, rank int) {
-	followers = slices.DeleteFunc(followers, func(name string) bool { return now < d.avoidedUntil[name] })
-	switch {
-	case len(followers) > 0 && now >= d.fallbackEndsAt:
-		d.Assign(now, followers[rank%len(followers)])
-	case now >= d.avoidedUntil[leader]:
-		d.Assign(now, leader)
-	}
-}
-
 // FillRequest adds the input of Plan to a read request.
 func (d *Downstream) FillRequest(s State, request *schema.ReadRequest) {
 	request.CommitIndex, request.ConfirmedIndex = s.CommitIndex, d.confirmedIndex

@@ -63,23 +63,6 @@ func (r *Replica) assignUpstream(upstream string) {
 	r.needsReadRound = r.needsReadRound || (upstream == r.leader.name && !r.downstream.IsBusy(r.now))
 }
 
-// assignUpstreamByRank follows each read confirmation of a leader that assigns no upstreams.
-func (r *Replica) assignUpstreamByRank() {
-	if r.leader == nil || !r.getDownstreamState().IsEnabled {
-		return
-	}
-	var followers []string
-	rank := 0
-	for _, member := range r.membership.Members {
-		if p := r.getPeer(member.Name); p.isVoter && p != r.leader && !p.isDisconnected && !r.isSuspected(p) {
-			followers = append(followers, p.name)
-		} else if !member.Voter && member.Name < r.Name {
-			rank++
-		}
-	}
-	r.downstream.AssignByRank(r.now, r.leader.name, followers, rank)
-}
-
 // receiveCascaded steps an append or a checkpoint that from has sent in the name of the leader.
 // It is no evidence that the leader is alive.
 func (r *Replica) receiveCascaded(from *peer, message *raftpb.Message) {

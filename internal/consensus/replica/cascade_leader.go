@@ -95,7 +95,7 @@ func (r *treePlanner) recordUpstream(from *peer, request *schema.ReadRequest) {
 	previous := from.cascade
 	r.needsPlan = r.needsPlan || previous.request == nil || request.Downstream.GetTimeoutCount() > previous.request.Downstream.GetTimeoutCount() ||
 		!slices.Equal(request.Downstream.GetAvoidedUpstreams(), previous.request.Downstream.GetAvoidedUpstreams())
-	// A member stays behind until it has all that was confirmed. Release abd0186 reports no commit index.
+	// A member stays behind until it has all that was confirmed.
 	isBehind := (request.CommitIndex > 0 && request.CommitIndex < r.oldIndex) || (previous.isBehind && request.CommitIndex < request.ConfirmedIndex)
 	from.cascade = cascadeProgress{request: request, upstream: request.Downstream.GetUpstream(), isBehind: isBehind}
 	if request.HasUpstream && r.canSubscribe(from) {

@@ -260,20 +260,6 @@ func TestLeaderServesFewFallbacks(t *testing.T) {
 	require.Zero(t, *s.sent[leader])
 }
 
-func TestSubscribersWorkBesidePreviousRelease(t *testing.T) {
-	for name, isOldLeader := range map[string]bool{"old leader": true, "old followers": false} {
-		t.Run(name, func(t *testing.T) {
-			s := startCascade(t, 4, func(s *simulation) {
-				s.isPreviousRelease = func(n *simulatedNode) bool { return n.replica.self.isVoter && (n == s.findLeader()) == isOldLeader }
-			})
-			require.LessOrEqual(t, s.measureLag(time.Second, s.nonVoters), 5*time.Millisecond)
-			require.Zero(t, s.sent[s.findLeader()].entryCount)
-			s.findUpstream(s.nonVoters[0]).pause(time.Second)
-			require.LessOrEqual(t, s.measureLag(time.Second, s.nonVoters), timeoutLag)
-		})
-	}
-}
-
 func TestFallbackAfterCompactionNeedsNoCheckpoint(t *testing.T) {
 	s := startCascade(t, 4, nil)
 	leader := s.findLeader()
@@ -326,9 +312,6 @@ func TestCascadedEntriesOfAnotherLeaderAreIgnored(t *testing.T) {
 func TestRandomCascadeSchedules(t *testing.T) {
 	runSchedules(t, 400, func(seed uint64) (*simulation, func() error) {
 		s := newScheduleWithLearners(seed, correctRules, minCascadedNonVoters+int(seed/4%2))
-		if seed%5 == 0 {
-			s.isPreviousRelease = func(n *simulatedNode) bool { return n == s.nodes[0] || n == s.nodes[2] }
-		}
 		return s.simulation, s.run
 	})
 }

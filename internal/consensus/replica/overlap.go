@@ -8,7 +8,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
-// A leader of an earlier release sends no digests, so only an entry that it repeats can show a reused term.
+// A leader knows no digests for a log that release 7c16761 has compacted, so only an entry that it repeats can show a reused term.
 // A member that returns therefore first acknowledges only the index before its last committed command.
 // Every valid leader has that prefix, and it then sends its log from that command on.
 

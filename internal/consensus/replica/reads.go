@@ -131,9 +131,6 @@ func (r *Replica) receiveReadResponse(from *peer, response *schema.ReadResponse)
 		return // The next tick repeats the request.
 	}
 	r.downstream.ConfirmIndex(response.Index)
-	if !response.AssignsUpstreams {
-		r.assignUpstreamByRank()
-	}
 	for i := range r.readRounds {
 		round := &r.readRounds[i]
 		if round.sequence > response.Sequence {

@@ -202,18 +202,6 @@ func (n *simulatedNode) Send(name string, message schema.Message) bool {
 	if (to.replica == nil && n.replica.getPeer(name).isDisconnected) || n.getLink(n, to).hasNoConnection {
 		return false
 	}
-	if n.isPreviousRelease != nil && n.isPreviousRelease(n) {
-		// Such a leader assigns no upstreams, and such a member reports no position.
-		if message.Control.GetAssignment() != nil {
-			return true
-		}
-		if response := message.Control.GetReadResponse(); response != nil {
-			response.AssignsUpstreams = false
-		}
-		if request := message.Control.GetReadRequest(); request != nil && request.Downstream == nil {
-			request.CommitIndex, request.ConfirmedIndex = 0, 0
-		}
-	}
 	if n.onSend != nil {
 		n.onSend(n, to, message)
 	}

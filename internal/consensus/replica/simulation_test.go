@@ -38,9 +38,7 @@ type simulation struct {
 	// checkpointInterval is the number of entries between checkpoints.
 	checkpointInterval uint64
 	// onSend, if set, observes every message and checkpoint.
-	onSend func(from, to *simulatedNode, message schema.Message)
-	// isPreviousRelease, if set, selects the nodes whose messages are those of abd0186.
-	isPreviousRelease func(*simulatedNode) bool
+	onSend            func(from, to *simulatedNode, message schema.Message)
 	maxEntriesPerLoad uint64
 	// commandPadding lengthens every command.
 	commandPadding string

@@ -19,7 +19,7 @@ import (
 
 func TestVoterOfALostHistoryWithAReusedTermWithdraws(t *testing.T) {
 	t.Parallel()
-	for name, getBinary := range map[string]func(testing.TB) string{"current_leader": clustertest.GetBinary, "previous_leader": func(t testing.TB) string { return release.GetBinaryAt(t, release.ThirdCommit) }} {
+	for name, getBinary := range map[string]func(testing.TB) string{"current_leader": clustertest.GetBinary, "previous_leader": release.GetBinary} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInParallel(t)
 			checkReusedTerm(t, clustertest.Start(t, cluster.Options{VoterCount: 3, Binary: getBinary(t)}), clustertest.GetBinary(t))

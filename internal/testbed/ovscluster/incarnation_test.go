@@ -91,7 +91,7 @@ func (s *recoverySite) requireSafeStagedAdoption(t *testing.T, creationOrder ...
 
 func TestStagedAdoptionAfterRestores(t *testing.T) {
 	clustertest.RunInParallel(t)
-	released, backup := release.GetBinaryAt(t, release.ThirdCommit), filepath.Join(t.TempDir(), "backup")
+	released, backup := release.GetBinary(t), filepath.Join(t.TempDir(), "backup")
 	s := &recoverySite{newSiteWithoutAgents(t), map[string][2]*machine{}}
 	s.replaceCluster(t, released, "controller", "init", "--feature-version=1") // Its switches store no history ID.
 	s.applyIntent(t, intenttest.Repeat(2, func(index int) any {

@@ -25,9 +25,9 @@ func TestRaiseNamesTheHostsThatCannotBeChecked(t *testing.T) {
 		require.Error(t, err, output)
 		require.Regexp(t, pattern, output)
 	}
-	upgraded, previous := d.startFleet(d.current, 0, 1), d.startFleet(release.GetBinaryAt(t, release.SecondCommit), 1, 1)
+	upgraded, previous := d.startFleet(d.current, 0, 1), d.startFleet(release.GetBinary(t), 1, 1)
 	d.readSwitches(upgraded, previous)
-	requireRefusal(`cannot be checked for 2.*: hv-1 \(its agent is of a release without this check\)\n`)
+	d.waitForOutput(`can be raised from 1 to 2`, "feature-version", "raise", "2", "--dry-run")
 
 	previous.Kill()
 	requireRefusal(`cannot be checked for 2.*: hv-1 \(no agent is connected\)\n`)

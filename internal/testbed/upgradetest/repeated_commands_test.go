@@ -14,7 +14,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
 
 func (d *deployment) putGroups(ids ...string) {
@@ -33,42 +32,38 @@ func (d *deployment) requireExitCode(expected int, arguments ...string) {
 }
 
 func TestCommandsKeepTheirOutcomesOnEarlierControllers(t *testing.T) {
-	for _, commit := range []string{release.ThirdCommit, release.SecondCommit} {
-		t.Run(commit[:7], func(t *testing.T) {
-			t.Parallel()
-			d := startDeploymentOf(t, release.GetBinaryAt(t, commit), cluster.Options{VoterCount: 1})
-			d.putGroups("a", "b", "c")
-			export := d.writeIntentFile(d.runCommand(d.current, "get", "all", "-o", "yaml"))
-			d.putGroups("a")
-			require.Contains(t, d.runCommand(d.current, "apply", "-f", export), "nothing to apply")
-			d.requireExitCode(2, "delete", "-f", export, "--request-id=changed")
+	t.Parallel()
+	d := startDeployment(t, cluster.Options{VoterCount: 1})
+	d.putGroups("a", "b", "c")
+	export := d.writeIntentFile(d.runCommand(d.current, "get", "all", "-o", "yaml"))
+	d.putGroups("a")
+	require.Contains(t, d.runCommand(d.current, "apply", "-f", export), "nothing to apply")
+	d.requireExitCode(2, "delete", "-f", export, "--request-id=changed")
 
-			byName := []string{"delete", "security_group", "a", "--request-id=name"}
-			outcome := d.runCommand(d.current, byName...)
-			require.Equal(t, outcome, d.runCommand(d.current, byName...))
-			d.requireExitCode(3, "delete", "security_group", "a", "--request-id=missing")
-			d.requireExitCode(2, "apply", "-f", export)
-			d.requireExitCode(2, "delete", "-f", export, "--request-id=changed")
-			byFile := []string{"delete", "-f", export, "--request-id=rest"}
-			fileOutcome := d.runCommand(d.current, byFile...)
-			require.Contains(t, fileOutcome, "applied")
-			require.Equal(t, fileOutcome, d.runCommand(d.current, byFile...))
-			d.runCommand(d.current, "delete", "-f", export, "--request-id=unchanged")
+	byName := []string{"delete", "security_group", "a", "--request-id=name"}
+	outcome := d.runCommand(d.current, byName...)
+	require.Equal(t, outcome, d.runCommand(d.current, byName...))
+	d.requireExitCode(3, "delete", "security_group", "a", "--request-id=missing")
+	d.requireExitCode(2, "apply", "-f", export)
+	d.requireExitCode(2, "delete", "-f", export, "--request-id=changed")
+	byFile := []string{"delete", "-f", export, "--request-id=rest"}
+	fileOutcome := d.runCommand(d.current, byFile...)
+	require.Contains(t, fileOutcome, "applied")
+	require.Equal(t, fileOutcome, d.runCommand(d.current, byFile...))
+	d.runCommand(d.current, "delete", "-f", export, "--request-id=unchanged")
 
-			d.putGroups("a")
-			require.Equal(t, outcome, d.runCommand(d.current, byName...))
-			d.requireExitCode(3, "delete", "security_group", "a", "--request-id=missing")
-			require.Contains(t, d.runCommand(d.current, "delete", "-f", export, "--request-id=unchanged"), "nothing to apply")
-			d.runCommand(d.current, "get", "security_group", "a")
+	d.putGroups("a")
+	require.Equal(t, outcome, d.runCommand(d.current, byName...))
+	d.requireExitCode(2, "delete", "security_group", "a", "--request-id=missing")
+	require.Contains(t, d.runCommand(d.current, "delete", "-f", export, "--request-id=unchanged"), "nothing to apply")
+	d.runCommand(d.current, "get", "security_group", "a")
 
-			// The file's command has skipped a, and deleted b and c.
-			for _, id := range []string{"a", "b", "c"} {
-				d.putGroups(id)
-				require.Equal(t, fileOutcome, d.runCommand(d.current, byFile...))
-			}
-			d.runCommand(d.current, "get", "security_group", "a", "b", "c")
-		})
+	// The file's command has skipped a, and deleted b and c.
+	for _, id := range []string{"a", "b", "c"} {
+		d.putGroups(id)
+		require.Equal(t, fileOutcome, d.runCommand(d.current, byFile...))
 	}
+	d.runCommand(d.current, "get", "security_group", "a", "b", "c")
 }
 
 func TestRepeatedDeleteGetsItsOutcomeWhileAnEarlierControllerIsDown(t *testing.T) {
@@ -85,10 +80,9 @@ func TestRepeatedDeleteGetsItsOutcomeWhileAnEarlierControllerIsDown(t *testing.T
 	d.runCommand(d.current, "get", "security_group", "b")
 }
 
-// The command line needs a watch only if the version changes during its reads.
-func TestStaleFilesApplyOnBusyControllersWithoutAWatch(t *testing.T) {
+func TestStaleFilesApplyOnBusyControllersOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	d := startDeploymentOf(t, release.GetBinaryAt(t, release.SecondCommit), cluster.Options{VoterCount: 1})
+	d := startDeployment(t, cluster.Options{VoterCount: 1})
 	var ids []string
 	for index := range 300 {
 		ids = append(ids, fmt.Sprint("g", index))

@@ -46,6 +46,12 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		u.upgradeControllers()
 		u.raiseFeatureVersion()
 	})
+	t.Run("raise_under_load", func(t *testing.T) {
+		u := startUpgrade(t, release.FeatureVersion)
+		u.runUnderLoad(func() { u.replaceController(0, u.current) }, func() { u.replaceController(1, u.current) }, func() { u.replaceController(2, u.current) })
+		u.upgradeAgents()
+		u.raiseUnderLoad()
+	})
 	// The operator never finished the upgrade before this one.
 	t.Run("from_feature_version_1", func(t *testing.T) {
 		u := startUpgrade(t, intent.FeatureVersion1)
@@ -153,6 +159,17 @@ func (u *upgrade) raiseFeatureVersion() writeCounts {
 
 	requirePreviousReleaseStops(u.deployment, u.Controllers[2])
 	return writes
+}
+
+// raiseUnderLoad requires that the raise fails no write, and leaves each switch with its desired table and no redundant write.
+func (u *upgrade) raiseUnderLoad() {
+	u.runDuring(func() {}, func() { u.waitForOutput("raised the feature version", u.buildRaiseArguments()...) }, func() {})
+	switches := u.readSwitches(u.fleets...)
+	require.Contains(u.t, u.runCommand(u.current, "verify"), "switches match")
+	for _, hypervisor := range u.hypervisors {
+		require.Contains(u.t, fmt.Sprint(switches[hypervisor].flows), "NXM_NX_REG10[8..15]", "%s has the packed flags", hypervisor)
+		require.Zero(u.t, switches[hypervisor].IdenticalWrites, hypervisor)
+	}
 }
 
 // requirePreviousReleaseCompiles restores a backup of the current release with
