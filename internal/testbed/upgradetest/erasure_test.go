@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -101,8 +100,4 @@ func TestGetAndApplyOfAnEarlierCommandLineEraseNoFieldOfAnyKind(t *testing.T) {
 			}
 		})
 	}
-}
-
-func getDocuments(export string) []string {
-	return strings.Split(strings.TrimPrefix(export, "---\n"), "---\n")
 }
