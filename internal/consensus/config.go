@@ -58,7 +58,8 @@ type Config struct {
 	// CheckPromotion, if set, returns an error while the leader must not make member a voter. It may block until ctx ends.
 	CheckPromotion func(ctx context.Context, member Member) error
 	// IsFeatureVersion5 reports whether no member runs b605e35 or can return to it; nil means true. Until then, each write
-	// of the log takes two syncs, and leaves files that b605e35 can read even after a crash. It must not block.
+	// of the log takes two syncs, and leaves files that b605e35 can read even after a crash, and
+	// voters do not announce their syncs to each other. It must not block.
 	IsFeatureVersion5 func() bool
 	// GetWallTime stamps entries; nil means time.Now. No timer depends on it.
 	GetWallTime func() time.Time

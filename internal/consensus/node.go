@@ -117,6 +117,7 @@ func Start(config Config) (*Node, error) {
 		HoldDown:            config.HoldDown,
 		Seeds:               config.Seeds,
 		ResumeOnReceipts:    config.ResumeOnReceipts,
+		IsFeatureVersion5:   config.IsFeatureVersion5,
 		IsPromotable:        (&promotionChecker{Node: n, checks: map[string]*promotionCheck{}}).isPromotable,
 	}, n.directory.disk, record)
 	n.directory.disk = replica.Disk{}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
@@ -14,10 +15,11 @@ import (
 )
 
 const (
-	maxAcquireBatchSize = 1000
-	acquireTimeout      = time.Second
-	laggingRetryDelay   = 25 * time.Millisecond
-	acquireRetryDelay   = 2 * time.Millisecond
+	maxAcquireBatchSize  = 1000
+	acquireBatchInterval = time.Millisecond
+	acquireTimeout       = time.Second
+	laggingRetryDelay    = 25 * time.Millisecond
+	acquireRetryDelay    = 2 * time.Millisecond
 )
 
 // Acquire asks for a new epoch of Hypervisor, if ExpectedEpoch is still its current one.
@@ -99,9 +101,11 @@ func (srv *Server) isLagging() bool {
 	return protocol.IsLagging(staleness)
 }
 
-// proposeAcquires commits the queued requests. Those that arrive during one
-// commit form the next batch.
+// proposeAcquires commits the queued requests. Those that arrive during one commit form the next batch,
+// but wait only for acquireBatchInterval: after a leader's crash, the first batch is one request that awaits the election.
 func (srv *Server) proposeAcquires(ctx context.Context) {
+	var batches sync.WaitGroup
+	defer batches.Wait()
 	for {
 		select {
 		case <-srv.acquireSignal:
@@ -110,11 +114,16 @@ func (srv *Server) proposeAcquires(ctx context.Context) {
 		}
 		for batch := range slices.Chunk(srv.takeOpenAcquires(), maxAcquireBatchSize) {
 			if !srv.config.Tuning.DisableAcquireBatching {
-				srv.proposeBatch(ctx, batch)
+				finished := make(chan struct{})
+				batches.Go(func() {
+					defer close(finished)
+					srv.proposeBatch(ctx, batch)
+				})
+				wait.IsClosedWithin(finished, acquireBatchInterval)
 				continue
 			}
 			for single := range slices.Chunk(batch, 1) {
-				go srv.proposeBatch(ctx, single)
+				batches.Go(func() { srv.proposeBatch(ctx, single) })
 			}
 		}
 	}

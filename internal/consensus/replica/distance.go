@@ -17,6 +17,8 @@ func (r *Replica) measureDistance() {
 	if r.leader != nil {
 		leader = r.leader.name
 	}
-	r.distance = min(max(0, r.detector.GetDistance(leader)-localRoundTrip), maxDistance)
+	roundTrip := r.detector.GetDistance(leader)
+	r.distance = min(max(0, roundTrip-localRoundTrip), maxDistance)
+	r.sharesSyncs = roundTrip >= minSharingDistance && r.IsFeatureVersion5 != nil && r.IsFeatureVersion5()
 	r.replicaLag.DistanceAllowance = roundTripsPerRead * r.distance
 }

@@ -96,7 +96,7 @@ func (r *Replica) setLeader(leader *peer) {
 	if leader == nil {
 		return
 	}
-	r.lastLeaderContactAt, r.electedAt, r.failedTermCount = r.now, r.now, 0
+	r.lastLeaderContactAt, r.electedAt, r.failedTermCount, r.hasYielded = r.now, r.now, 0, false
 	r.dispatchAt, r.needsReadRound, r.hasPendingMembership = 0, true, false
 	if r.announcedTerm != r.term {
 		r.announcedTerm = r.term
@@ -252,6 +252,9 @@ func (r *Replica) admitElectionMessage(from *peer, message *raftpb.Message) bool
 // countVoteAsResponse lets a new leader accept proposals before its first heartbeat is answered.
 func (r *Replica) countVoteAsResponse(from *peer, vote *raftpb.Message) {
 	from.respondedAt, from.respondedTerm = r.now, vote.GetTerm()
+	if r.role == raft.StateCandidate && !vote.GetReject() {
+		from.vote = vote
+	}
 }
 
 func (r *Replica) releaseHeldVotes() {
@@ -283,8 +286,15 @@ func (r *Replica) admitPreVote(from *peer, message *raftpb.Message, candidateEnd
 	r.raiseTerm(message.GetTerm() - 1)
 
 	// Yield once per term only: a candidate that cannot receive asks forever.
-	ownEnd := r.log.getEnd()
-	if candidateEnd.IsBefore(ownEnd) || from.yieldedTerm == message.GetTerm() || r.DisableFastElection {
+	if from.yieldedTerm == message.GetTerm() || r.DisableFastElection {
+		return true
+	}
+	ownEnd := r.getLatestEnd()
+	if candidateEnd.IsBefore(ownEnd) {
+		// Raft rejects the candidate, so its rank is no reason to wait. Of several that campaign now, all but one yield.
+		if r.attemptCount == 0 && !r.hasYielded && r.term == r.announcedTerm && r.getBacklogAge() <= backlogThreshold && !r.isSuspected(r.self) {
+			r.campaignAt = r.now
+		}
 		return true
 	}
 	if r.role != raft.StatePreCandidate || ownEnd.IsBefore(candidateEnd) || from.name < r.Name {

@@ -67,8 +67,8 @@ func TestFailoverDuration(t *testing.T) {
 		// extraTrials narrows the sampling error of a median that is close to its limit.
 		extraTrials uint64
 	}{
-		{sync: ms / 2, roundTrip: ms / 5, medianLimit: 5 * ms, worstCase: 20 * ms},
-		{sync: 2 * ms, roundTrip: 2 * ms, medianLimit: 25 * ms, worstCase: 60 * ms},
+		{sync: ms / 2, roundTrip: ms / 5, medianLimit: 4 * ms, worstCase: 5 * ms},
+		{sync: 2 * ms, roundTrip: 2 * ms, medianLimit: 20 * ms, worstCase: 25 * ms},
 		{sync: 10 * ms, roundTrip: 2 * ms, medianLimit: 60 * ms, worstCase: 150 * ms, extraTrials: 4 * trialCount},
 		{sync: 20 * ms, roundTrip: 2 * ms, medianLimit: 110 * ms, worstCase: 250 * ms},
 		{sync: ms / 2, roundTrip: ms / 5, isSilent: true, medianLimit: 230 * ms, worstCase: 250 * ms},

@@ -36,6 +36,8 @@ type peer struct {
 
 	// lastAppendStart is the term and the preceding index of the last append with entries.
 	lastAppendStart schema.Position
+	// lacksCommitIndex is set while Raft takes a commit index for sent whose entries were not in its append.
+	lacksCommitIndex bool
 	// heldAppend and heldAcknowledgement absorb the messages that follow them.
 	heldAppend          *raftpb.Message
 	heldAppendBytes     int
@@ -47,6 +49,15 @@ type peer struct {
 	acknowledged   schema.Position
 	acknowledgedAt time.Duration
 
+	// synced is the peer's last announcement, which arrived at syncedAt.
+	synced   syncedEntry
+	syncedAt time.Duration
+	// confirmedIndex is the announced index in the peer's first answer to the current confirmation, if hasConfirmed is set.
+	confirmedIndex uint64
+	hasConfirmed   bool
+
+	// vote is one that the peer has granted to this candidate.
+	vote          *raftpb.Message
 	heldPreVote   *raftpb.Message
 	heldPreVoteAt time.Duration
 	// yieldedTerm is the last term in which this replica postponed its campaign for the peer's.
@@ -192,7 +203,16 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 		}
 	case raftpb.MsgAppResp:
 		r.holdAcknowledgement(to, message)
+	case raftpb.MsgVoteResp:
+		r.log.attachLogEnd(message)
+		r.transmit(to, message)
+	case raftpb.MsgHeartbeatResp:
+		if string(message.Context) != localCommitContext {
+			message.Index = new(r.getAnnouncedIndex(message.GetTerm()))
+			r.transmit(to, message)
+		}
 	case raftpb.MsgHeartbeat:
+		r.lastHeartbeatCounter = max(r.lastHeartbeatCounter, decodeCounter(message.Context))
 		// Heartbeats outside a tick confirm a read, for which only voters count.
 		// A contradicted peer's answers are ignored, so it would follow this leader without receiving any append.
 		if (r.isTicking || to.isVoter) && to.contradiction == nil {
@@ -226,7 +246,7 @@ func (r *Replica) stripRepeatedProbe(to *peer, message *raftpb.Message) {
 	}
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == message.GetTo() && progress.State == tracker.StateProbe {
-			message.Entries = nil
+			message.Entries, to.lacksCommitIndex = nil, true
 		}
 	})
 }

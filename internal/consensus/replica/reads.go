@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
@@ -75,6 +76,10 @@ type readState struct {
 	nextConfirmationAt  time.Duration
 	hasReadRequests     bool
 	hasUrgentRequests   bool
+	// readIndex is Raft's answer for confirming, or 0.
+	readIndex uint64
+	// Raft numbers its heartbeats for reads. Those after staleHeartbeatCounter were sent after all of confirming had arrived.
+	lastHeartbeatCounter, staleHeartbeatCounter uint64
 }
 
 type confirmingRequest struct {
@@ -193,6 +198,7 @@ func (r *Replica) receiveReadRequest(from *peer, request *schema.ReadRequest) {
 // confirmReads starts one Raft ReadIndex for all waiting requests, and returns its next deadline.
 // It waits for a commit in this term, which Raft omits when it is the only voter.
 func (r *Replica) confirmReads() time.Duration {
+	r.answerConfirmedReads()
 	if len(r.confirming) > 0 {
 		// The tick wakes the loop often enough for the retry.
 		if r.now >= r.retryConfirmationAt && r.raft != nil {
@@ -207,6 +213,7 @@ func (r *Replica) confirmReads() time.Duration {
 		return r.nextConfirmationAt
 	}
 	for _, p := range r.peers {
+		p.hasConfirmed = false
 		if p.readRequest != nil {
 			r.confirming = append(r.confirming, confirmingRequest{p, p.readRequest})
 			p.readRequest = nil
@@ -214,7 +221,8 @@ func (r *Replica) confirmReads() time.Duration {
 	}
 	r.hasReadRequests, r.hasUrgentRequests = false, false
 	r.nextConfirmationAt = r.now + confirmationInterval
-	r.firstConfirmation = r.confirmationCount + 1
+	r.firstConfirmation, r.readIndex, r.staleHeartbeatCounter = r.confirmationCount+1, 0, r.lastHeartbeatCounter
+	r.self.confirmedIndex, r.self.hasConfirmed = r.getAnnouncedIndex(r.term), true
 	r.requestReadIndex()
 	return never
 }
@@ -225,23 +233,50 @@ func (r *Replica) requestReadIndex() {
 	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.confirmationCount))
 }
 
+func (r *Replica) recordConfirmation(from *peer, response *raftpb.Message) {
+	if !from.hasConfirmed && decodeCounter(response.Context) > r.staleHeartbeatCounter && r.peersByID[response.GetFrom()] == from {
+		from.confirmedIndex, from.hasConfirmed = response.GetIndex(), true
+	}
+}
+
 func (r *Replica) answerReads(states []raft.ReadState) {
 	for _, state := range states {
-		if decodeCounter(state.RequestCtx) < r.firstConfirmation {
-			continue
+		if r.readIndex == 0 && decodeCounter(state.RequestCtx) >= r.firstConfirmation {
+			r.readIndex = state.Index
+			r.answerConfirmedReads()
 		}
-		for _, waiting := range r.confirming {
-			response := &schema.ReadResponse{
-				Nonce: waiting.request.Nonce, Sequence: waiting.request.Sequence, Index: state.Index, Digest: r.getCommittedDigest(state.Index), AssignsUpstreams: true,
-			}
-			if waiting.from == r.self {
-				r.receiveReadResponse(r.self, response)
-			} else {
-				r.sendControl(waiting.from, &schema.Control{Body: &schema.Control_ReadResponse{ReadResponse: response}})
-			}
-		}
-		r.confirming = r.confirming[:0]
 	}
+}
+
+// coversSharedCommits reports whether no follower can have committed an entry after index by the start of the confirmation.
+func (r *Replica) coversSharedCommits(index uint64) bool {
+	return schema.HasMajority(r.voterSets, func(id uint64) bool {
+		p := r.peersByID[id]
+		return p != nil && p.hasConfirmed && p.confirmedIndex <= index
+	})
+}
+
+func (r *Replica) answerConfirmedReads() {
+	index := r.readIndex
+	if index == 0 || len(r.confirming) == 0 {
+		return
+	}
+	if !r.coversSharedCommits(index) {
+		if index = max(index, r.state.CommitIndex); !r.coversSharedCommits(index) {
+			return
+		}
+	}
+	for _, waiting := range r.confirming {
+		response := &schema.ReadResponse{
+			Nonce: waiting.request.Nonce, Sequence: waiting.request.Sequence, Index: index, Digest: r.getCommittedDigest(index), AssignsUpstreams: true,
+		}
+		if waiting.from == r.self {
+			r.receiveReadResponse(r.self, response)
+		} else {
+			r.sendControl(waiting.from, &schema.Control{Body: &schema.Control_ReadResponse{ReadResponse: response}})
+		}
+	}
+	r.confirming = r.confirming[:0]
 }
 
 // resetConfirmations forgets the requests of the previous leadership, as Raft does.
@@ -249,7 +284,7 @@ func (r *Replica) resetConfirmations() {
 	for _, p := range r.peers {
 		p.readRequest, p.cascade = nil, cascadeProgress{}
 	}
-	r.confirming, r.hasReadRequests, r.hasUrgentRequests = nil, false, false
+	r.confirming, r.hasReadRequests, r.hasUrgentRequests, r.lastHeartbeatCounter = nil, false, false, 0
 }
 
 func decodeCounter(context []byte) uint64 {

@@ -76,6 +76,8 @@ type Config struct {
 	Seeds []string
 	// ResumeOnReceipts is that of consensus.Config.
 	ResumeOnReceipts bool
+	// IsFeatureVersion5 is that of consensus.Config, except that nil means false.
+	IsFeatureVersion5 func() bool
 	// IsPromotable, if set, must agree before this leader gives a vote to a member that has caught up. It must not block.
 	IsPromotable func(*schema.Member) bool
 }
@@ -115,6 +117,7 @@ type Replica struct {
 	batchState
 	readState
 	suspicionState
+	sharedSyncState
 
 	recovery   diskRecovery
 	upstream   upstream
@@ -173,6 +176,9 @@ func (r *Replica) Flush() (deadline time.Duration) {
 		r.nextTickAt = r.now + tickInterval
 	}
 	r.processReady()
+	r.skipProbes()
+	r.announceSync()
+	r.commitSharedSyncs()
 	if isTick {
 		r.sampleBacklog()
 		r.ageEntries()
@@ -226,7 +232,7 @@ func (r *Replica) startRaft() {
 	r.raft = node
 	r.self.id = r.state.MemberId
 	r.term, r.role = r.state.Term, raft.StateFollower
-	r.raftStartedAt = r.now
+	r.raftStartedAt, r.announced = r.now, r.log.getEnd()
 	r.scheduleFirstCampaign()
 }
 
@@ -321,6 +327,8 @@ func (r *Replica) Receive(name string, message schema.Message) {
 		r.receiveReadRequest(from, body.ReadRequest)
 	case *schema.Control_ReadResponse:
 		r.receiveReadResponse(from, body.ReadResponse)
+	case *schema.Control_Synced:
+		r.receiveSynced(from, body.Synced)
 	case *schema.Control_Resignation:
 		r.receiveResignation(from, body.Resignation.Term)
 	case *schema.Control_TransferRequest:
@@ -362,7 +370,9 @@ func (r *Replica) receiveRaft(from *peer, message *raftpb.Message) {
 				return
 			}
 			from.respondedAt, from.respondedTerm = r.now, r.term
-			if !message.GetReject() {
+			if message.GetType() == raftpb.MsgHeartbeatResp {
+				r.recordConfirmation(from, message)
+			} else if !message.GetReject() {
 				from.neededIndex = max(from.neededIndex, message.GetIndex()+1)
 			}
 			if r.tree.withholdResponse(from, message) {
@@ -378,6 +388,10 @@ func (r *Replica) receiveRaft(from *peer, message *raftpb.Message) {
 		r.stepSnapshot(message)
 	} else {
 		r.stepRaft(message)
+	}
+	if from.lacksCommitIndex && message.GetType() == raftpb.MsgAppResp && !message.GetReject() && r.role == raft.StateLeader {
+		from.lacksCommitIndex = false
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 	}
 	if message.GetTerm() > r.term || r.leader == nil || message.GetType() == raftpb.MsgTimeoutNow {
 		r.refreshRole()

@@ -82,6 +82,7 @@ type process struct {
 	pausedInputs          []func()
 	pendingWrites         []*Write
 	isSyncing             bool
+	lastSyncEndsAt        time.Duration
 	applyStalledUntil     time.Duration
 	diskStalledUntil      time.Duration
 	appliedIndex          uint64
@@ -107,10 +108,12 @@ func (n *simulatedNode) start() {
 		Name: n.name, Host: n, Logger: n.logger.With("node", n.name), DisableFastElection: n.disableFastElection,
 		Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)),
 		Seeds:  n.seeds, FailureTimeout: n.failureTimeout, ResumeOnReceipts: n.resumesOnReceipts || n.hasStaleReceipts,
+		IsFeatureVersion5: func() bool { return !n.isBelowFeatureVersion5 },
 	}, disk, n.record)
 	if n.getVerdicts != nil {
 		n.replica.overrideSuspects = func() []health.Suspect { return n.getVerdicts(n) }
 	}
+	n.replica.sharesSyncs = n.alwaysSharesSyncs
 	if n.hasStaleReceipts {
 		n.replica.recovery.discoveryEndsAt = 0
 		n.replica.recovery.agentVersionState = agentVersionState{recovery.AgentVersions{ExpectedCount: 1, PresentedCount: 1}, never}
@@ -234,7 +237,30 @@ func (n *simulatedNode) SendCheckpoint(name string, message *raftpb.Message) {
 
 func (n *simulatedNode) Write(write *Write) {
 	n.pendingWrites = append(n.pendingWrites, write)
-	n.startSync()
+	if !n.overlapsSyncs {
+		n.startSync()
+		return
+	}
+	n.lastSyncEndsAt = max(n.lastSyncEndsAt, n.now+n.drawSyncDuration())
+	n.scheduleStep(n.lastSyncEndsAt-n.now, func() {
+		n.storeWrites(1)
+		n.replica.CompleteWrite()
+	})
+}
+
+func (n *simulatedNode) drawSyncDuration() time.Duration {
+	return max(0, n.diskStalledUntil-n.now) + n.addJitter(n.syncDuration+n.extraSyncDuration)
+}
+
+// storeWrites makes the first writeCount pending writes durable and recorded.
+func (n *simulatedNode) storeWrites(writeCount int) {
+	for _, write := range n.pendingWrites[:writeCount] {
+		n.disk = n.disk.withWrite(write)
+	}
+	if record, isRecorded := NewRecord(n.disk.state); isRecorded {
+		n.record = &record
+	}
+	n.pendingWrites = n.pendingWrites[writeCount:]
 }
 
 func (n *simulatedNode) startSync() {
@@ -243,14 +269,9 @@ func (n *simulatedNode) startSync() {
 		return
 	}
 	n.isSyncing = true
-	n.scheduleStep(max(0, n.diskStalledUntil-n.now)+n.addJitter(n.syncDuration+n.extraSyncDuration), func() {
-		for _, write := range n.pendingWrites[:writeCount] {
-			n.disk = n.disk.withWrite(write)
-		}
-		if record, isRecorded := NewRecord(n.disk.state); isRecorded {
-			n.record = &record
-		}
-		n.pendingWrites, n.isSyncing = n.pendingWrites[writeCount:], false
+	n.scheduleStep(n.drawSyncDuration(), func() {
+		n.storeWrites(writeCount)
+		n.isSyncing = false
 		n.startSync()
 		for range writeCount {
 			n.replica.CompleteWrite()

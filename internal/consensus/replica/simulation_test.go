@@ -29,6 +29,9 @@ type simulation struct {
 	disableFastElection       bool
 	failureTimeout            time.Duration
 	rule                      wrongRule
+	// overlapsSyncs starts each write's sync at once. alwaysSharesSyncs replaces the distance, which getVerdicts leaves unmeasured.
+	overlapsSyncs, alwaysSharesSyncs bool
+	isBelowFeatureVersion5           bool
 	// hasStaleReceipts lets every recovery proceed at once on receipts that miss every write.
 	hasStaleReceipts bool
 	// resumesOnReceipts sets Config.ResumeOnReceipts, as hasStaleReceipts does.

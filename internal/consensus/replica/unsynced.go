@@ -38,6 +38,20 @@ func (r *Replica) findUnsyncedEntries(low uint64) []*raftpb.Entry {
 	return nil
 }
 
+// getLatestEnd is Log.getEnd after the writes in flight, which is the end that Raft compares in an election.
+func (r *Replica) getLatestEnd() schema.Position {
+	r.processReady()
+	for _, write := range slices.Backward(r.writes) {
+		if count := len(write.Entries); count > 0 {
+			return schema.Position{Term: write.Entries[count-1].GetTerm(), Index: write.Entries[count-1].GetIndex()}
+		}
+		if write.installsCheckpoint {
+			return schema.Position{Term: write.State.CompactedTerm, Index: write.State.CompactedIndex}
+		}
+	}
+	return r.log.getEnd()
+}
+
 // takeUnsyncedEntries is findUnsyncedEntries for the state machine: it marks this replica's proposals as committed.
 func (r *Replica) takeUnsyncedEntries(low uint64) []*raftpb.Entry {
 	taken := r.findUnsyncedEntries(low)

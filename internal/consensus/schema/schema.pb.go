@@ -713,6 +713,7 @@ type Control struct {
 	//	*Control_Subscription
 	//	*Control_SubscriptionStatus
 	//	*Control_Assignment
+	//	*Control_Synced
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -890,6 +891,15 @@ func (x *Control) GetAssignment() *Assignment {
 	return nil
 }
 
+func (x *Control) GetSynced() *Synced {
+	if x != nil {
+		if x, ok := x.Body.(*Control_Synced); ok {
+			return x.Synced
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -954,6 +964,11 @@ type Control_Assignment struct {
 	Assignment *Assignment `protobuf:"bytes,15,opt,name=assignment,proto3,oneof"`
 }
 
+type Control_Synced struct {
+	// Feature version 5.
+	Synced *Synced `protobuf:"bytes,20,opt,name=synced,proto3,oneof"`
+}
+
 func (*Control_Hello) isControl_Body() {}
 
 func (*Control_Relay) isControl_Body() {}
@@ -984,6 +999,61 @@ func (*Control_SubscriptionStatus) isControl_Body() {}
 
 func (*Control_Assignment) isControl_Body() {}
 
+func (*Control_Synced) isControl_Body() {}
+
+// Synced tells a follower that a voter has synced the log up to entry, which is of the current term.
+type Synced struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Entry         *EntryDigest           `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Synced) Reset() {
+	*x = Synced{}
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Synced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Synced) ProtoMessage() {}
+
+func (x *Synced) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Synced.ProtoReflect.Descriptor instead.
+func (*Synced) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Synced) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *Synced) GetEntry() *EntryDigest {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 // Hello opens a connection, and is repeated when cluster_id changes.
 type Hello struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1007,7 +1077,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1089,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[6]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1102,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{6}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hello) GetVersion() uint32 {
@@ -1106,7 +1176,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1188,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[7]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1201,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{7}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetAction() isChange_Action {
@@ -1206,7 +1276,7 @@ type RelayedProposal struct {
 
 func (x *RelayedProposal) Reset() {
 	*x = RelayedProposal{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1288,7 @@ func (x *RelayedProposal) String() string {
 func (*RelayedProposal) ProtoMessage() {}
 
 func (x *RelayedProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[8]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1301,7 @@ func (x *RelayedProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayedProposal.ProtoReflect.Descriptor instead.
 func (*RelayedProposal) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{8}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayedProposal) GetSequence() uint64 {
@@ -1289,7 +1359,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1371,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[9]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1384,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{9}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Relay) GetTerm() uint64 {
@@ -1351,7 +1421,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1433,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[10]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1446,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{10}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refusal) GetNonce() uint64 {
@@ -1428,7 +1498,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1510,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[11]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1523,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{11}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetNonce() uint64 {
@@ -1526,7 +1596,7 @@ type DownstreamStatus struct {
 
 func (x *DownstreamStatus) Reset() {
 	*x = DownstreamStatus{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1608,7 @@ func (x *DownstreamStatus) String() string {
 func (*DownstreamStatus) ProtoMessage() {}
 
 func (x *DownstreamStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[12]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1621,7 @@ func (x *DownstreamStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DownstreamStatus.ProtoReflect.Descriptor instead.
 func (*DownstreamStatus) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{12}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DownstreamStatus) GetUpstream() string {
@@ -1586,7 +1656,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1668,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[13]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1681,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{13}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Assignment) GetUpstream() string {
@@ -1638,7 +1708,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1720,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[14]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1733,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{14}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Subscription) GetTerm() uint64 {
@@ -1714,7 +1784,7 @@ type SubscriptionStatus struct {
 
 func (x *SubscriptionStatus) Reset() {
 	*x = SubscriptionStatus{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1796,7 @@ func (x *SubscriptionStatus) String() string {
 func (*SubscriptionStatus) ProtoMessage() {}
 
 func (x *SubscriptionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[15]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1809,7 @@ func (x *SubscriptionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscriptionStatus.ProtoReflect.Descriptor instead.
 func (*SubscriptionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{15}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubscriptionStatus) GetIsRefused() bool {
@@ -1771,7 +1841,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1853,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[16]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1866,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{16}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadResponse) GetNonce() uint64 {
@@ -1844,7 +1914,7 @@ type Resignation struct {
 
 func (x *Resignation) Reset() {
 	*x = Resignation{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1926,7 @@ func (x *Resignation) String() string {
 func (*Resignation) ProtoMessage() {}
 
 func (x *Resignation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[17]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1939,7 @@ func (x *Resignation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resignation.ProtoReflect.Descriptor instead.
 func (*Resignation) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{17}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resignation) GetTerm() uint64 {
@@ -1888,7 +1958,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1970,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[18]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1983,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{18}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransferRequest) GetName() string {
@@ -1937,7 +2007,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2019,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[19]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2032,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Probe) GetNonce() uint64 {
@@ -2023,7 +2093,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2105,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[20]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2118,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -2190,7 +2260,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2272,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[21]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2285,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JoinRequest) GetId() uint64 {
@@ -2276,7 +2346,7 @@ type HealthProbe struct {
 
 func (x *HealthProbe) Reset() {
 	*x = HealthProbe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[22]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2358,7 @@ func (x *HealthProbe) String() string {
 func (*HealthProbe) ProtoMessage() {}
 
 func (x *HealthProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[22]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2371,7 @@ func (x *HealthProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthProbe.ProtoReflect.Descriptor instead.
 func (*HealthProbe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HealthProbe) GetTimestamp() uint64 {
@@ -2429,7 +2499,7 @@ type SuspicionVote struct {
 
 func (x *SuspicionVote) Reset() {
 	*x = SuspicionVote{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[23]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2511,7 @@ func (x *SuspicionVote) String() string {
 func (*SuspicionVote) ProtoMessage() {}
 
 func (x *SuspicionVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[23]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2524,7 @@ func (x *SuspicionVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuspicionVote.ProtoReflect.Descriptor instead.
 func (*SuspicionVote) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SuspicionVote) GetName() string {
@@ -2490,7 +2560,7 @@ type PaddedProbe struct {
 
 func (x *PaddedProbe) Reset() {
 	*x = PaddedProbe{}
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[24]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2572,7 @@ func (x *PaddedProbe) String() string {
 func (*PaddedProbe) ProtoMessage() {}
 
 func (x *PaddedProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_schema_schema_proto_msgTypes[24]
+	mi := &file_internal_consensus_schema_schema_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2585,7 @@ func (x *PaddedProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaddedProbe.ProtoReflect.Descriptor instead.
 func (*PaddedProbe) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{24}
+	return file_internal_consensus_schema_schema_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PaddedProbe) GetTimestamp() uint64 {
@@ -2588,7 +2658,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa3\b\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xdc\b\n" +
 	"\aControl\x124\n" +
 	"\x05hello\x18\x01 \x01(\v2\x1c.holdfast.consensus.v1.HelloH\x00R\x05hello\x124\n" +
 	"\x05relay\x18\x02 \x01(\v2\x1c.holdfast.consensus.v1.RelayH\x00R\x05relay\x12:\n" +
@@ -2607,8 +2677,12 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x13subscription_status\x18\x0e \x01(\v2).holdfast.consensus.v1.SubscriptionStatusH\x00R\x12subscriptionStatus\x12C\n" +
 	"\n" +
 	"assignment\x18\x0f \x01(\v2!.holdfast.consensus.v1.AssignmentH\x00R\n" +
-	"assignmentB\x06\n" +
-	"\x04body\"\xae\x02\n" +
+	"assignment\x127\n" +
+	"\x06synced\x18\x14 \x01(\v2\x1d.holdfast.consensus.v1.SyncedH\x00R\x06syncedB\x06\n" +
+	"\x04body\"_\n" +
+	"\x06Synced\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x128\n" +
+	"\x05entry\x18\x02 \x01(\v2\".holdfast.consensus.v1.EntryDigestR\x05entry\"\xae\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -2777,7 +2851,7 @@ func file_internal_consensus_schema_schema_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_consensus_schema_schema_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_consensus_schema_schema_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(Condition)(0),             // 0: holdfast.consensus.v1.Condition
 	(Purpose)(0),               // 1: holdfast.consensus.v1.Purpose
@@ -2788,25 +2862,26 @@ var file_internal_consensus_schema_schema_proto_goTypes = []any{
 	(*EntryDigest)(nil),        // 6: holdfast.consensus.v1.EntryDigest
 	(*LogEnd)(nil),             // 7: holdfast.consensus.v1.LogEnd
 	(*Control)(nil),            // 8: holdfast.consensus.v1.Control
-	(*Hello)(nil),              // 9: holdfast.consensus.v1.Hello
-	(*Change)(nil),             // 10: holdfast.consensus.v1.Change
-	(*RelayedProposal)(nil),    // 11: holdfast.consensus.v1.RelayedProposal
-	(*Relay)(nil),              // 12: holdfast.consensus.v1.Relay
-	(*Refusal)(nil),            // 13: holdfast.consensus.v1.Refusal
-	(*ReadRequest)(nil),        // 14: holdfast.consensus.v1.ReadRequest
-	(*DownstreamStatus)(nil),   // 15: holdfast.consensus.v1.DownstreamStatus
-	(*Assignment)(nil),         // 16: holdfast.consensus.v1.Assignment
-	(*Subscription)(nil),       // 17: holdfast.consensus.v1.Subscription
-	(*SubscriptionStatus)(nil), // 18: holdfast.consensus.v1.SubscriptionStatus
-	(*ReadResponse)(nil),       // 19: holdfast.consensus.v1.ReadResponse
-	(*Resignation)(nil),        // 20: holdfast.consensus.v1.Resignation
-	(*TransferRequest)(nil),    // 21: holdfast.consensus.v1.TransferRequest
-	(*Probe)(nil),              // 22: holdfast.consensus.v1.Probe
-	(*Report)(nil),             // 23: holdfast.consensus.v1.Report
-	(*JoinRequest)(nil),        // 24: holdfast.consensus.v1.JoinRequest
-	(*HealthProbe)(nil),        // 25: holdfast.consensus.v1.HealthProbe
-	(*SuspicionVote)(nil),      // 26: holdfast.consensus.v1.SuspicionVote
-	(*PaddedProbe)(nil),        // 27: holdfast.consensus.v1.PaddedProbe
+	(*Synced)(nil),             // 9: holdfast.consensus.v1.Synced
+	(*Hello)(nil),              // 10: holdfast.consensus.v1.Hello
+	(*Change)(nil),             // 11: holdfast.consensus.v1.Change
+	(*RelayedProposal)(nil),    // 12: holdfast.consensus.v1.RelayedProposal
+	(*Relay)(nil),              // 13: holdfast.consensus.v1.Relay
+	(*Refusal)(nil),            // 14: holdfast.consensus.v1.Refusal
+	(*ReadRequest)(nil),        // 15: holdfast.consensus.v1.ReadRequest
+	(*DownstreamStatus)(nil),   // 16: holdfast.consensus.v1.DownstreamStatus
+	(*Assignment)(nil),         // 17: holdfast.consensus.v1.Assignment
+	(*Subscription)(nil),       // 18: holdfast.consensus.v1.Subscription
+	(*SubscriptionStatus)(nil), // 19: holdfast.consensus.v1.SubscriptionStatus
+	(*ReadResponse)(nil),       // 20: holdfast.consensus.v1.ReadResponse
+	(*Resignation)(nil),        // 21: holdfast.consensus.v1.Resignation
+	(*TransferRequest)(nil),    // 22: holdfast.consensus.v1.TransferRequest
+	(*Probe)(nil),              // 23: holdfast.consensus.v1.Probe
+	(*Report)(nil),             // 24: holdfast.consensus.v1.Report
+	(*JoinRequest)(nil),        // 25: holdfast.consensus.v1.JoinRequest
+	(*HealthProbe)(nil),        // 26: holdfast.consensus.v1.HealthProbe
+	(*SuspicionVote)(nil),      // 27: holdfast.consensus.v1.SuspicionVote
+	(*PaddedProbe)(nil),        // 28: holdfast.consensus.v1.PaddedProbe
 }
 var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	3,  // 0: holdfast.consensus.v1.Membership.members:type_name -> holdfast.consensus.v1.Member
@@ -2815,35 +2890,37 @@ var file_internal_consensus_schema_schema_proto_depIdxs = []int32{
 	0,  // 3: holdfast.consensus.v1.DiskState.condition:type_name -> holdfast.consensus.v1.Condition
 	7,  // 4: holdfast.consensus.v1.DiskState.better_logs:type_name -> holdfast.consensus.v1.LogEnd
 	6,  // 5: holdfast.consensus.v1.DiskState.compacted_digest:type_name -> holdfast.consensus.v1.EntryDigest
-	9,  // 6: holdfast.consensus.v1.Control.hello:type_name -> holdfast.consensus.v1.Hello
-	12, // 7: holdfast.consensus.v1.Control.relay:type_name -> holdfast.consensus.v1.Relay
-	13, // 8: holdfast.consensus.v1.Control.refusal:type_name -> holdfast.consensus.v1.Refusal
-	14, // 9: holdfast.consensus.v1.Control.read_request:type_name -> holdfast.consensus.v1.ReadRequest
-	19, // 10: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
-	20, // 11: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
-	21, // 12: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
-	22, // 13: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
-	23, // 14: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
-	24, // 15: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
-	25, // 16: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
-	27, // 17: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
-	17, // 18: holdfast.consensus.v1.Control.subscription:type_name -> holdfast.consensus.v1.Subscription
-	18, // 19: holdfast.consensus.v1.Control.subscription_status:type_name -> holdfast.consensus.v1.SubscriptionStatus
-	16, // 20: holdfast.consensus.v1.Control.assignment:type_name -> holdfast.consensus.v1.Assignment
-	1,  // 21: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
-	3,  // 22: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
-	10, // 23: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
-	11, // 24: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
-	2,  // 25: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
-	15, // 26: holdfast.consensus.v1.ReadRequest.downstream:type_name -> holdfast.consensus.v1.DownstreamStatus
-	4,  // 27: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
-	4,  // 28: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
-	26, // 29: holdfast.consensus.v1.HealthProbe.votes:type_name -> holdfast.consensus.v1.SuspicionVote
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	10, // 6: holdfast.consensus.v1.Control.hello:type_name -> holdfast.consensus.v1.Hello
+	13, // 7: holdfast.consensus.v1.Control.relay:type_name -> holdfast.consensus.v1.Relay
+	14, // 8: holdfast.consensus.v1.Control.refusal:type_name -> holdfast.consensus.v1.Refusal
+	15, // 9: holdfast.consensus.v1.Control.read_request:type_name -> holdfast.consensus.v1.ReadRequest
+	20, // 10: holdfast.consensus.v1.Control.read_response:type_name -> holdfast.consensus.v1.ReadResponse
+	21, // 11: holdfast.consensus.v1.Control.resignation:type_name -> holdfast.consensus.v1.Resignation
+	22, // 12: holdfast.consensus.v1.Control.transfer_request:type_name -> holdfast.consensus.v1.TransferRequest
+	23, // 13: holdfast.consensus.v1.Control.probe:type_name -> holdfast.consensus.v1.Probe
+	24, // 14: holdfast.consensus.v1.Control.report:type_name -> holdfast.consensus.v1.Report
+	25, // 15: holdfast.consensus.v1.Control.join_request:type_name -> holdfast.consensus.v1.JoinRequest
+	26, // 16: holdfast.consensus.v1.Control.health_probe:type_name -> holdfast.consensus.v1.HealthProbe
+	28, // 17: holdfast.consensus.v1.Control.padded_probe:type_name -> holdfast.consensus.v1.PaddedProbe
+	18, // 18: holdfast.consensus.v1.Control.subscription:type_name -> holdfast.consensus.v1.Subscription
+	19, // 19: holdfast.consensus.v1.Control.subscription_status:type_name -> holdfast.consensus.v1.SubscriptionStatus
+	17, // 20: holdfast.consensus.v1.Control.assignment:type_name -> holdfast.consensus.v1.Assignment
+	9,  // 21: holdfast.consensus.v1.Control.synced:type_name -> holdfast.consensus.v1.Synced
+	6,  // 22: holdfast.consensus.v1.Synced.entry:type_name -> holdfast.consensus.v1.EntryDigest
+	1,  // 23: holdfast.consensus.v1.Hello.purpose:type_name -> holdfast.consensus.v1.Purpose
+	3,  // 24: holdfast.consensus.v1.Change.add:type_name -> holdfast.consensus.v1.Member
+	11, // 25: holdfast.consensus.v1.RelayedProposal.change:type_name -> holdfast.consensus.v1.Change
+	12, // 26: holdfast.consensus.v1.Relay.proposals:type_name -> holdfast.consensus.v1.RelayedProposal
+	2,  // 27: holdfast.consensus.v1.Refusal.reason:type_name -> holdfast.consensus.v1.Reason
+	16, // 28: holdfast.consensus.v1.ReadRequest.downstream:type_name -> holdfast.consensus.v1.DownstreamStatus
+	4,  // 29: holdfast.consensus.v1.Report.membership:type_name -> holdfast.consensus.v1.Membership
+	4,  // 30: holdfast.consensus.v1.Report.pending_memberships:type_name -> holdfast.consensus.v1.Membership
+	27, // 31: holdfast.consensus.v1.HealthProbe.votes:type_name -> holdfast.consensus.v1.SuspicionVote
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_consensus_schema_schema_proto_init() }
@@ -2867,8 +2944,9 @@ func file_internal_consensus_schema_schema_proto_init() {
 		(*Control_Subscription)(nil),
 		(*Control_SubscriptionStatus)(nil),
 		(*Control_Assignment)(nil),
+		(*Control_Synced)(nil),
 	}
-	file_internal_consensus_schema_schema_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_consensus_schema_schema_proto_msgTypes[8].OneofWrappers = []any{
 		(*Change_Add)(nil),
 		(*Change_Promote)(nil),
 		(*Change_Remove)(nil),
@@ -2879,7 +2957,7 @@ func file_internal_consensus_schema_schema_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_schema_schema_proto_rawDesc), len(file_internal_consensus_schema_schema_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
