@@ -44,6 +44,9 @@ type Options struct {
 	ControllerArguments []string
 	// ProxyPeers routes peer connections through proxies in this process, for network faults.
 	ProxyPeers bool
+	// RoundTrip is added between every two controllers, and requires ProxyPeers. It applies from
+	// their first packet, because a controller takes the least recent round trip for the distance.
+	RoundTrip time.Duration
 	// ProxySleep is the proxies' link.Path.Sleep.
 	ProxySleep func(time.Duration)
 	// Underlay, if set, holds a host for each controller of a new cluster.
@@ -88,6 +91,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	err := c.prepareControllers(ctx, options)
 	if err == nil && options.ProxyPeers {
 		err = c.startProxies(proxyContext, options.ProxySleep)
+	}
+	if err == nil && options.RoundTrip > 0 {
+		for _, controller := range c.Controllers {
+			c.DelayInbound(controller, options.RoundTrip/2)
+		}
 	}
 	for _, controller := range c.Controllers {
 		if err == nil {

@@ -68,6 +68,7 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 		BenchmarkFleetCount: r.getLocalFleetCount(),
 		ControllerArguments: r.Local.ControllerArguments,
 		ProxyPeers:          r.Scenario.NeedsProxies || r.Local.RoundTrip > 0,
+		RoundTrip:           r.Local.RoundTrip,
 		TraceSize:           r.traceSize,
 		ProxySleep:          precisetimer.Sleep,
 		InterceptSyncs:      r.Scenario.NeedsSyncDelay || r.Local.SyncDelay > 0,
@@ -96,9 +97,6 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 	}
 	for _, controller := range r.cluster.Controllers {
 		controller.DelaySyncs(r.Local.SyncDelay)
-		if r.Local.RoundTrip > 0 {
-			r.cluster.DelayInbound(controller, r.Local.RoundTrip/2)
-		}
 	}
 	// Each fleet gets its share of the cores. With all of them, the Go schedulers
 	// of the fleets spend a quarter of their time waking and parking threads.
