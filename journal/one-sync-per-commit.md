@@ -36,7 +36,8 @@ Faster commits also exposed a race in `TestControllerOfAnotherFoundingIsIgnored`
 
 ## Cost
 
-- Each write reaches the disk twice, and takes at least 4 KiB in the ring. Each start writes 2 MiB, and one after a crash reads the log once more.
+- Each write reaches the disk twice, and takes at least 4 KiB in the ring. Each start writes 2 MiB. The first version read the log again after the replay: 1.7 to 1.8 s for a million entries (`BenchmarkOpen`, 4 cores). It now reads it once, through a batch with the ring's writes: 1.05 s, against 1.0 s after a planned stop.
+- The descriptors come out of the limit of open files, so a low limit allows fewer syncs in flight.
 - A disk that confirms a sync and drops the whole write, leaving the old sectors, was exposed by the marker. Now that takes a later record, the marker 250 ms later, or the runtime record. No single sync can show it.
 - Damage to all of the block after the last record cannot be told from a damaged record, and counts as one.
 - `slow_disk` still means writes of 40 ms, which are now one sync.

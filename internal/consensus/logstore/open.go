@@ -83,7 +83,7 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 		return nil, replica.Disk{}, errors.Join(err, openedMarker.file.Close())
 	}
 	if content.tail != nil {
-		if store, disk, err = store.recoverTail(directory, content.tail, openedMarker); err != nil {
+		if store, err = store.replayTail(directory, content.tail, openedMarker); err != nil {
 			return nil, replica.Disk{}, errors.Join(fmt.Errorf("%w: replay the ring: %w", ErrOpenAbandoned, err), openedMarker.file.Close())
 		}
 	}
@@ -119,7 +119,7 @@ func checkUnlocked(fileSystem vfs.FS, directory string) error {
 	return lock.Close()
 }
 
-// storeContent is what Pebble holds, and what the ring adds to that. tail is nil if the ring was not in use.
+// storeContent is what Pebble and the ring hold together. tail is the ring's part, or nil if the ring was not in use.
 type storeContent struct {
 	disk replica.Disk
 	tail *ringTail
@@ -143,6 +143,13 @@ func inspect(directory string, options Options) (storeContent, error) {
 	} else if err != nil {
 		return storeContent{}, classifyError(err)
 	}
+	var tail *ringTail
+	if err := catchCorruption(func() (err error) {
+		tail, err = store.overlayTail(directory)
+		return err
+	}); err != nil {
+		return storeContent{}, errors.Join(err, store.Close())
+	}
 	// Each of the two passes reads the whole log.
 	checked := make(chan error, 1)
 	go func() { checked <- catchCorruption(func() error { return store.db.CheckLevels(nil) }) }()
@@ -161,10 +168,7 @@ func inspect(directory string, options Options) (storeContent, error) {
 	if err == nil && disk.State.Sequence == 0 {
 		err = CheckAbsence(options.FileSystem, directory, "the member's state", ".sst")
 	}
-	content := storeContent{disk: disk}
-	if err == nil && store.cursor != nil {
-		content.tail, err = readRingTail(options.FileSystem, directory, disk.State, *store.cursor)
-	}
+	content := storeContent{disk, tail}
 	if err != nil {
 		return content, errors.Join(err, store.Close())
 	}
@@ -236,6 +240,7 @@ func openPebble(directory string, options Options, isReadOnly bool) (*Store, err
 	go func() {
 		var err error
 		store.db, err = pebble.Open(directory, pebbleOptions)
+		store.reader = store.db
 		events.isOpen.Store(true)
 		opened <- err
 	}()

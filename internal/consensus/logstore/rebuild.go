@@ -20,7 +20,7 @@ const rebuiltSuffix = ".rebuilt"
 // cluster's only copy if this member is its only voter.
 func rebuild(damaged *Store, content storeContent, directory string, options Options, damage error) error {
 	fileSystem := options.FileSystem
-	err := errors.Join(copyContent(damaged, content, directory+rebuiltSuffix, options), damaged.Close())
+	err := errors.Join(copyContent(damaged, content.disk, directory+rebuiltSuffix, options), damaged.Close())
 	if err == nil {
 		err = copyMarker(content.tail, directory, options)
 	}
@@ -45,8 +45,7 @@ func copyMarker(tail *ringTail, directory string, options Options) error {
 	return storeMarker(directory+rebuiltSuffix, options, marker)
 }
 
-func copyContent(source *Store, content storeContent, directory string, options Options) (err error) {
-	disk := content.disk
+func copyContent(source *Store, disk replica.Disk, directory string, options Options) (err error) {
 	destination, err := openForWriting(directory, options, true)
 	if err != nil {
 		return err
@@ -65,10 +64,7 @@ func copyContent(source *Store, content storeContent, directory string, options 
 		}
 		index += uint64(len(entries))
 	}
-	if content.tail == nil {
-		return nil
-	}
-	return destination.replayTail(content.tail)
+	return nil
 }
 
 // finishRebuild gives a complete copy the name of the store, and removes an incomplete one.

@@ -81,10 +81,9 @@ func (t *ringTail) getSyncedSequence(markerSequence uint64) uint64 {
 	return max(markerSequence, t.lostSequence)
 }
 
-// replayTail stores tail in Pebble, with a state that no longer refers to the ring. Repeating it changes nothing.
-func (s *Store) replayTail(tail *ringTail) error {
-	batch := s.db.NewBatch()
-	for _, representation := range tail.batches {
+// addTo adds t to batch, with a state that no longer refers to the ring. Applying that twice changes nothing.
+func (t *ringTail) addTo(batch *pebble.Batch) error {
+	for _, representation := range t.batches {
 		var record pebble.Batch
 		if err := record.SetRepr(representation); err != nil {
 			return err
@@ -93,34 +92,42 @@ func (s *Store) replayTail(tail *ringTail) error {
 			return err
 		}
 	}
-	if err := setState(batch, schema.MustMarshal(tail.state), nil); err != nil {
-		return err
-	}
-	return s.syncBatch(batch)
+	return setState(batch, schema.MustMarshal(t.state), nil)
 }
 
-// recoverTail replays tail and closes the store, which Open has not returned. It returns the store opened again, and its new content.
-func (s *Store) recoverTail(directory string, tail *ringTail, marker *syncMarker) (_ *Store, disk replica.Disk, err error) {
+// overlayTail makes the reads of a read-only store include the ring's tail, and returns that. It returns nil if the ring was not in use.
+func (s *Store) overlayTail(directory string) (*ringTail, error) {
+	value, cursor, err := s.readValue(stateKey)
+	if err != nil || cursor == nil {
+		return nil, err
+	}
+	state := &schema.DiskState{}
+	if err := state.UnmarshalVT(value); err != nil {
+		return nil, classifyError(err)
+	}
+	tail, err := readRingTail(s.options.FileSystem, directory, state, *cursor)
+	if err != nil {
+		return nil, err
+	}
+	batch := s.db.NewIndexedBatch()
+	s.reader = batch
+	return tail, tail.addTo(batch)
+}
+
+// replayTail stores tail and closes the store, which Open has not returned. It returns the store opened again.
+func (s *Store) replayTail(directory string, tail *ringTail, marker *syncMarker) (*Store, error) {
+	batch := s.db.NewBatch()
+	err := tail.addTo(batch)
 	// The replay erases the ring's evidence of a loss, so the marker takes that over first.
-	if tail.lostSequence != 0 {
+	if err == nil && tail.lostSequence != 0 {
 		err = marker.store(marker.sequence)
 	}
 	if err == nil {
-		err = s.replayTail(tail)
+		err = s.syncBatch(batch)
 	}
 	if err = errors.Join(err, s.Close()); err != nil {
-		return nil, disk, err
-	}
-	// The pass over the whole log has a cache of its own, as in inspect.
-	readOnly, err := openPebble(directory, s.options, true)
-	if err != nil {
-		return nil, disk, err
-	}
-	disk, err = readOnly.load(readOnly.ReadEntries)
-	if err = errors.Join(err, readOnly.Close()); err != nil {
-		return nil, disk, err
+		return nil, err
 	}
 	// This moves the replayed writes to a table, where damage cannot pass for a torn write once the ring is formatted.
-	reopened, err := openPebble(directory, s.options, false)
-	return reopened, disk, err
+	return openPebble(directory, s.options, false)
 }

@@ -37,7 +37,9 @@ var (
 
 // Store is an open log. ReadEntries may run concurrently with Write.
 type Store struct {
-	db      *pebble.DB
+	db *pebble.DB
+	// reader is db, or during an inspection a batch that adds the ring's tail to it.
+	reader  pebble.Reader
 	options Options
 	// failure is the first error of Pebble or of the Writer.
 	failure     *atomic.Pointer[error]
@@ -60,11 +62,10 @@ type entryReader func(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 
 func (s *Store) load(readEntries entryReader) (replica.Disk, error) {
 	disk := replica.NewEmptyDisk()
-	state, cursor, err := s.readValue(stateKey)
+	state, _, err := s.readValue(stateKey)
 	if err != nil || state == nil {
 		return disk, err
 	}
-	s.cursor = cursor
 	if err := disk.State.UnmarshalVT(state); err != nil {
 		return disk, classifyError(err)
 	}
@@ -102,7 +103,7 @@ func (s *Store) load(readEntries entryReader) (replica.Disk, error) {
 
 // readValue returns the value of key without its version and cursor, or nil if there is none.
 func (s *Store) readValue(key []byte) ([]byte, *ringCursor, error) {
-	value, closer, err := s.db.Get(key)
+	value, closer, err := s.reader.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil, nil
 	} else if err != nil {
@@ -136,7 +137,7 @@ func encodeEntryKey(index uint64) []byte {
 
 // ReadEntries returns the entries in [low, high): at least one, and otherwise at most maxBytes.
 func (s *Store) ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: encodeEntryKey(low), UpperBound: encodeEntryKey(high)})
+	iterator, err := s.reader.NewIter(&pebble.IterOptions{LowerBound: encodeEntryKey(low), UpperBound: encodeEntryKey(high)})
 	if err != nil {
 		return nil, err
 	}
@@ -166,7 +167,7 @@ func (s *Store) ReadEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 // but reads no table that is older than an entry. An iterator seeks in all of those, and so reads their last entries, deleted or not.
 func (s *Store) readEntriesByKey(low, high, maxBytes uint64) (entries []*raftpb.Entry, err error) {
 	for index, size := low, uint64(0); index < high && size < maxBytes; index++ {
-		value, closer, err := s.db.Get(encodeEntryKey(index))
+		value, closer, err := s.reader.Get(encodeEntryKey(index))
 		if err != nil {
 			return nil, fmt.Errorf("log entry %d is unreadable: %w", index, err)
 		}

@@ -202,9 +202,14 @@ func TestPebbleAndTheMarkerFollowTheRing(t *testing.T) {
 
 // readPebbleState returns what a release without the ring finds.
 func readPebbleState(t *testing.T, fileSystem vfs.FS) (sequence uint64, isRefused bool) {
-	content, err := inspect(testDirectory, Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)})
+	store, err := openPebble(testDirectory, Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) }}, true)
 	require.NoError(t, err)
-	return content.disk.State.Sequence, content.tail != nil
+	defer store.Close()
+	disk, err := store.load(store.ReadEntries)
+	require.NoError(t, err)
+	_, cursor, err := store.readValue(stateKey)
+	require.NoError(t, err)
+	return disk.State.Sequence, cursor != nil
 }
 
 func TestEarlierReleaseReadsEveryWriteOrIsRefused(t *testing.T) {
