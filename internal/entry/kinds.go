@@ -57,9 +57,10 @@ const (
 // The escaped kinds take the byte of a key that follows kindEscape. Their numbers are those that the other kinds leave.
 const (
 	KindPipelineOptions Kind = 0x10
+	KindDHCPServerIP    Kind = 0x11
 
 	firstEscapedKind Kind = 0x10
-	escapedKindLimit Kind = 0x11
+	escapedKindLimit Kind = 0x12
 )
 
 // The wide kinds are escaped too. Their keys include an IPv6 address, and from firstWideValueKind on so do their values.

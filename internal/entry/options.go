@@ -12,10 +12,16 @@ const (
 	OptionUnroutableDropped PipelineOptions = 1 << 1
 	// OptionOwnAnnouncementsMetered separates the agents' announcements from the others of a provider network.
 	OptionOwnAnnouncementsMetered PipelineOptions = 1 << 8
+	// OptionPriorityTagsRemoved treats a frame with VLAN ID 0 as untagged.
+	OptionPriorityTagsRemoved PipelineOptions = 1 << 16
+	// OptionOtherDHCPForwarded leaves the packets for another DHCP server or relay agent to the rules. See DHCPServerIP.
+	OptionOtherDHCPForwarded PipelineOptions = 1 << 17
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
-const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOwnAnnouncementsMetered
+const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOwnAnnouncementsMetered |
+	OptionPriorityTagsRemoved |
+	OptionOtherDHCPForwarded
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

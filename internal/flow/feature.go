@@ -50,6 +50,7 @@ var features = []*feature{
 	&outsideSourceFeature, &floatingOwnerFeature, &arpLimitFeature, &dhcpRenewalFeature, &outsideDestinationFeature,
 	&packedFlagsFeature, &ipv6Feature, &unroutableFeature,
 	&ownAnnouncementFeature,
+	&priorityTagFeature, &dhcpServerIPFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

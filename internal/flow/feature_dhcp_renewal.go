@@ -6,8 +6,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// FallbackServerIP, 169.254.0.67, identifies the DHCP server of a network without a gateway.
-const FallbackServerIP entry.IP = 0xa9fe0043
+// FallbackServerIP is entry.FallbackServerIP.
+const FallbackServerIP = entry.FallbackServerIP
 
 // dhcpRenewalFeature passes the ARP request that precedes a unicast renewal to the agent, where the switch cannot answer it.
 var dhcpRenewalFeature = feature{

@@ -89,6 +89,8 @@ const (
 
 	// The shapes from here on exist only with entry.OptionPackedFlags. Their matches may have aliases, in any order.
 	shapeOptionStatic
+	shapeDHCPBroadcast
+	shapeDHCPUnicast
 )
 
 // The wide shapes. Those from wideShapeLimit on are in unpacked_flags.go.

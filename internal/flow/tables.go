@@ -10,6 +10,7 @@ const (
 	TablePortSecurity   Table = 10
 	TableProviderInput  Table = 12
 	TableARPKind        Table = 13
+	TableInnerTag       Table = 14
 	TablePortContext    Table = 15
 	TableConntrack      Table = 20
 	TableZone           Table = 21
@@ -47,6 +48,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableClassify:       {"classify", "the input port is not bound to a port, or the tunnel packet is not IPv4 or not for this hypervisor's tunnel IP"},
 	TableTunnelSource:   {"tunnel source", "no registered hypervisor has the tunnel packet's source IP"},
 	TablePortSecurity:   {"port security", "the packet is not untagged IPv4 or an ARP request for another address, from the port's MAC and one of its IPs"},
+	TableInnerTag:       {"inner tag", "the frame has a second VLAN tag after one with ID 0"},
 	TablePortContext:    {"port context", "the port has no network"},
 	TableConntrack:      {"conntrack", "the packet is neither IPv4 nor ARP, or is for a port in another tenant's network but not for one of its IPs"},
 	TableZone:           {"conntrack zone", "conntrack returned the packet from another port's zone"},

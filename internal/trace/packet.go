@@ -122,6 +122,7 @@ func (p Packet) parseFields() flow.Values {
 		fields[flow.FieldTTL].Low = uint64(p.TTL)
 		fields[flow.FieldProtocol].Low = uint64(p.Protocol)
 		fields[flow.FieldICMPType].Low = icmpTypes[p.ICMP]
+		fields[flow.FieldUDPSource].Low = uint64(p.SourcePort)
 		fields[flow.FieldUDPDestination].Low = uint64(p.DestinationPort)
 	case flow.EthTypeARP:
 		fields[flow.FieldARPOperation].Low = uint64(p.ARPOperation)

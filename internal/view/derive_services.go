@@ -64,6 +64,9 @@ func (c *derivation) addServiceEntries(network *intent.Network) {
 	}
 	if dhcp := network.DHCP; dhcp != nil {
 		c.addEntry(partition, entry.DHCPServer{LeaseSeconds: cmp.Or(dhcp.LeaseSeconds, defaultLeaseSeconds), MTU: cmp.Or(dhcp.MTU, fallbackMTU)}.Encode())
+		if c.featureVersion >= intent.FeatureVersion5 {
+			c.addEntry(partition, entry.DHCPServerIP{IP: cmp.Or(dhcp.Gateway, entry.FallbackServerIP)}.Encode())
+		}
 		for index, server := range dhcp.DNSServers {
 			c.addEntry(partition, entry.DNSServer{Index: uint8(index), IP: server}.Encode())
 		}

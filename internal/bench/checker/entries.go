@@ -51,6 +51,9 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 func emitServiceEntries(network *intent.Network, featureVersion uint32, emit func(entry.Entry)) {
 	if network.DHCP != nil {
 		emit(entry.DHCPServer{}.Encode())
+		if featureVersion >= intent.FeatureVersion5 {
+			emit(entry.DHCPServerIP{IP: cmp.Or(network.DHCP.Gateway, entry.FallbackServerIP)}.Encode())
+		}
 	}
 	if network.Provider == nil {
 		return

@@ -77,7 +77,7 @@ func newShapeSamples(slot uint16, network, number uint32, ip entry.IP, mac entry
 	flows = flow.AppendNeighbor(flows, network, entry.Neighbor{IP: ip - 4, MAC: mac, Owner: 1, Role: entry.RoleBound})
 	flows = flow.AppendNeighbor(flows, network, entry.Neighbor{IP: ip - 2, Owner: entry.MaxOwner, Role: entry.RoleFloating})
 	for _, declared := range []interface{ Encode() entry.Entry }{
-		entry.DHCPServer{}, entry.GuestRoute{Destination: subnet, IsProvider: true}, entry.GuestRoute{NextHop: ip, IsProvider: true},
+		entry.DHCPServer{}, entry.DHCPServerIP{IP: ip}, entry.GuestRoute{Destination: subnet, IsProvider: true}, entry.GuestRoute{NextHop: ip, IsProvider: true},
 		entry.PortSecurity{Slot: slot, IsDisabled: true, MAC: mac}, entry.PortAddressPair{Slot: slot}, entry.PortAddressPair{Slot: slot, Prefix: host, MAC: mac},
 		entry.PortAddressPair{Slot: slot, Prefix: subnet, MAC: mac}, entry.VirtualPrefix{}, entry.VirtualPrefix{Prefix: subnet}, entry.VirtualPrefix{Prefix: host},
 		entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: mac, TunnelIP: ip}}, entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: mac, TunnelIP: ip, Tag: 1}, IsTarget: true},
