@@ -41,3 +41,9 @@ Faster commits also exposed a race in `TestControllerOfAnotherFoundingIsIgnored`
 - A disk that confirms a sync and drops the whole write, leaving the old sectors, was exposed by the marker. Now that takes a later record, the marker 250 ms later, or the runtime record. No single sync can show it.
 - Damage to all of the block after the last record cannot be told from a damaged record, and counts as one.
 - `slow_disk` still means writes of 40 ms, which are now one sync.
+
+## Independent check
+
+A tester, a model that wrote none of this code, read the write path and ran 130 seeded trials on real processes, with one or three voters. Each stopped and killed all controllers under four writers of 1 to 300 operations, damaged every disk, restarted them, in 70% of the trials without their runtime directories, and listed the intent. The damage was an inverted byte or a truncation near the end of Pebble's WAL, an inverted byte or 16 KiB of zeros at one of the ring's last four blocks, a truncated ring, a damaged marker, or two of these.
+
+No trial lost any of 760,000 acknowledged resources silently. 34 came back whole, including all 21 without damage or with only the WAL damaged, and 96 did not serve within 7 s. The trials dropped no unsynced writes and restored no old disk, and took minutes, not an hour.

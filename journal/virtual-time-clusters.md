@@ -15,7 +15,7 @@
 
 - SIGSTOP, slow syncs, namespaces and other binaries. The launcher fails the test.
 - The disk after a crash. A killed controller loses its sockets and its output at once, and makes no handover and no final checkpoint, but it closes its log.
-- CPU time, memory, and races between threads. The race detector needs cgo, with which the clock never jumps, so the run with `-race` uses real time.
+- CPU time, memory, and races between threads. The race detector needs cgo, with which the clock never jumps, so the run with `-race` uses real time. There the tests run one at a time: side by side on one core, one missed the client's timeout of 2 s.
 - A loop that never blocks. `TestReadsContinueWhenOneOfTwoVotersIsRemoved` reads without a pause from a single voter, which takes no virtual time, and hung.
 
 **Two differences that the first attempt had,** neither of which failed most tests:

@@ -86,16 +86,13 @@ var buildChildBinary = sync.OnceValues(func() (path string, err error) {
 
 // Delegate reruns t in a child process, in parallel with other tests, and returns true once it has passed there.
 // It returns false if the caller is to run the test itself: in that child, with -real-time, and
-// under the race detector, which needs cgo. It replaces t.Parallel.
+// under the race detector, which needs cgo. In real time, no other test then competes with t for its process.
 func Delegate(t *testing.T) bool {
 	t.Helper()
-	if IsActive() {
+	if IsActive() || *usesRealTime || HasRaceDetector {
 		return false
 	}
 	t.Parallel()
-	if *usesRealTime || HasRaceDetector {
-		return false
-	}
 	runChild(t)
 	return true
 }
