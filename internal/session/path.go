@@ -25,10 +25,6 @@ func (c *connection) startPath() {
 
 // addFeedback takes a session's losses, and its roundTrip unless that is 0.
 func (c *connection) addFeedback(now time.Time, roundTrip time.Duration, lostCount int) {
-	if c.path == nil { // The Hello is still open.
-		c.server.packetLimiter.AddFeedback(now, roundTrip, 0)
-		return
-	}
 	sharedLostCount, state := c.server.paths.AddFeedback(now, c.path, lostCount)
 	c.isLossy.Store(state.IsLossy)
 	c.interval.Store(int64(state.Interval))

@@ -216,3 +216,18 @@ func TestLossesOfOneHostSpaceOnlyItsOwnDeltas(t *testing.T) {
 		require.True(t, starved.isLossy.Load())
 	})
 }
+
+func TestNewSessionGivesNoRoundTripSampleWhileItsAgentIsBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		srv := newSenderFixture(t).server
+		c := &connection{server: srv, hypervisor: "0", state: stateSnapshot, transferring: true, stream: &datagram.Sender{}}
+		srv.mutex.Run(func() {
+			require.False(t, c.startSample(time.Now()))
+			c.subscriber = srv.store.Subscribe(c.hypervisor, &view.Inventory{}, func() {})
+			c.beginStreaming()
+			c.transferring = false
+			require.False(t, c.startSample(time.Now().Add(sampleInterval/4)))
+			require.True(t, c.startSample(time.Now().Add(2*sampleInterval)), "it has stayed on TCP")
+		})
+	})
+}

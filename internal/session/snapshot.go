@@ -78,6 +78,7 @@ func (c *connection) beginStreaming() takenSnapshot {
 		Cluster: srv.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(srv.getHistoryID(c.switchVersion)), IsContinuation: c.continuation != nil,
 	}}
 	c.state, c.sentVersion, c.inventory, c.continuation = stateStreaming, taken.changes.Version, nil, nil
+	c.nextSample = time.Now().Add(sampleInterval/2 + rand.N(sampleInterval))
 	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, c.sentVersion)
 	return taken
 }

@@ -93,9 +93,10 @@ func (srv *Server) transfer(c *connection, reason cause, size, weight int, take 
 }
 
 // startSample reports whether c's round trip is to be measured from now, by a probe.
-// Datagrams have their own samples. The caller holds Server.mutex.
+// Datagrams have their own samples. This one includes the agent's write, so none is taken during a transfer, or before
+// the datagram path has had time to start: a fleet that returns would look like a full link. The caller holds Server.mutex.
 func (c *connection) startSample(now time.Time) bool {
-	if now.Before(c.nextSample) || !c.sampleStart.IsZero() || c.stream.IsActive() {
+	if c.state != stateStreaming || c.transferring || now.Before(c.nextSample) || !c.sampleStart.IsZero() || c.stream.IsActive() {
 		return false
 	}
 	c.sampleStart, c.nextSample = now, now.Add(sampleInterval/2+rand.N(sampleInterval))

@@ -30,6 +30,9 @@ const (
 	minDrain     = time.Millisecond
 	rateDecrease = 0.9
 	rateIncrease = 1.02
+	// A full link is congested again within clearAdjustmentCount increases. After more, the cause has ended, and the rate rises faster.
+	clearAdjustmentCount = 20
+	fastRateIncrease     = 1.15
 	// The rate is between one packet per session in MaxQueueTime, and one in minQueueTime. A busy agent asks a
 	// silent master after 100 ms, and any other after 600 ms, which leaves OverloadQueueTime for an overloaded link.
 	minQueueTime      = 8 * time.Millisecond
@@ -58,6 +61,8 @@ type PacketLimiter struct {
 	sessionCount int
 	// congestedCount counts the congested intervals in a row, and floorCount those at the lowest rate since the rate was last twice that.
 	congestedCount, floorCount int
+	// clearCount counts the intervals since the last congested one.
+	clearCount int
 	// floorStart is the time of floorCount's last increase.
 	floorStart, lastCongestion, lastHalving time.Time
 	overloadState
@@ -194,9 +199,9 @@ func (l *PacketLimiter) adjustRate(now time.Time) {
 	}
 	toleratedDelay := maxQueueingDelay + l.bulkDelay + min(queueTime, MaxQueueTime)/queueTimeDivisor
 	if delay > 2*min(l.floorDelay, l.meanDelay)+toleratedDelay || l.isLossExcessive(loss) || showsOverload {
-		l.congestedCount, l.lastCongestion = l.congestedCount+1, now
+		l.congestedCount, l.clearCount, l.lastCongestion = l.congestedCount+1, 0, now
 	} else {
-		l.congestedCount = 0
+		l.congestedCount, l.clearCount = 0, l.clearCount+1
 	}
 	switch {
 	case l.congestedCount == 0 && l.isOverloaded && !isConfirmed:
@@ -205,6 +210,9 @@ func (l *PacketLimiter) adjustRate(now time.Time) {
 		}
 	case l.congestedCount == 0:
 		l.packetRate = rate * rateIncrease
+		if l.clearCount > clearAdjustmentCount && !l.isOverloaded {
+			l.packetRate = rate * fastRateIncrease
+		}
 		if l.isOverloaded {
 			l.packetRate += floor * (1 - rateDecrease) // Growth by a factor alone would take seconds to leave that floor.
 		}

@@ -248,3 +248,14 @@ func TestLowestRateOmitsSessionsWhoseTransfersWait(t *testing.T) {
 	packetRate, _ := b.limiter.AddSent(b.now, 0)
 	require.InDelta(t, 400/OverloadQueueTime.Seconds(), packetRate, 1)
 }
+
+func TestRateRecoversWithinASecondOfCongestion(t *testing.T) {
+	b := newBottleneck()
+	b.packetRate, b.queueLimit = 20_000, 1e6
+	b.run(5 * time.Second)
+	require.Greater(t, b.limiter.GetSlowdown(), 4.0)
+	require.False(t, b.limiter.IsOverloaded())
+	b.packetRate = 1e6
+	b.run(time.Second)
+	require.Equal(t, 1.0, b.limiter.GetSlowdown())
+}
