@@ -23,6 +23,13 @@ import (
 
 var powerCutSeedCount = flag.Uint64("power-cut-seeds", 1, "number of seeds for the power cuts at every write")
 
+// skipUnderShort leaves a test to the run without the race detector, which makes each copy of the ring ten times slower.
+func skipUnderShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it opens hundreds of copies of a store")
+	}
+}
+
 // logModel is the expected content of a log after one write.
 type logModel struct {
 	state      *schema.DiskState
@@ -132,6 +139,7 @@ func cutPower(t *testing.T, memory *vfs.MemFS, random *rand.Rand) *vfs.MemFS {
 
 // Each generation runs on what a power cut has left of the previous one, so the cuts also meet its replay.
 func TestPowerCutAtEveryWriteLosesNothingAndShowsNoDamage(t *testing.T) {
+	skipUnderShort(t)
 	t.Parallel()
 	const generationCount, writeCount = 2, 20
 	for seed := range *powerCutSeedCount {
@@ -215,6 +223,7 @@ func runGeneration(t *testing.T, memory *vfs.MemFS, models []logModel, acknowled
 
 // Without a flush, the ring fills, and every lap ends in a write that bypasses it.
 func TestRingWrapsAround(t *testing.T) {
+	skipUnderShort(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	memory, models := vfs.NewCrashableMem(), []logModel{{state: &schema.DiskState{}}}
 	w := newTestWriter(t, memory)
@@ -253,6 +262,7 @@ func openDamaged(t *testing.T, original *vfs.MemFS, damage func(data []byte) []b
 }
 
 func TestDamageToAnAcknowledgedRecordIsDetected(t *testing.T) {
+	skipUnderShort(t)
 	t.Parallel()
 	const usedSize = 5 * blockSize
 	original := buildUnflushedStore(t)

@@ -236,3 +236,24 @@ func TestEarlierReleaseReadsEveryWriteOrIsRefused(t *testing.T) {
 	require.NoError(t, w.store.Close())
 	requireReadable(4)
 }
+
+// The writes overlap each other, several flushes and the end of the ring.
+func TestOverlappingWritesSurviveAPowerCut(t *testing.T) {
+	const writeCount = ringBlockCount / 4
+	memory := vfs.NewCrashableMem()
+	w := newTestWriter(t, memory)
+	stop := w.start()
+	for index := uint64(1); index <= writeCount; index++ {
+		w.submitted <- buildLargeWrite(index, 10*blockPayloadSize)
+	}
+	for index := uint64(1); index <= writeCount; index++ {
+		require.Equal(t, index, receiveWithTimeout(t, w.completed))
+	}
+	stop()
+	crashed := memory.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, w.store.Close())
+	store, disk, err := openStore(t, crashed, testDirectory)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{writeCount, writeCount}, []uint64{disk.State.LastIndex, disk.SyncedSequence})
+	require.NoError(t, store.Close())
+}
