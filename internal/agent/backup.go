@@ -8,48 +8,63 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
-// This file has the selector's decisions about the backup: the standby that sends
+// This file has the selector's decisions about the backups: the standbys that send
 // what the master has not sent in time. See journal/two-sources.md.
 
-// stayDuration is the mean time for which an agent with a backup stays with a master that is stalled. With the
-// failure timeout it outlasts a stall of 200 ms. Waits, queries and very large deltas are delayed that long.
-const stayDuration = 200 * time.Millisecond
+const (
+	// stayDuration is the mean time for which an agent with a backup stays with a master that is stalled. With the
+	// failure timeout it outlasts a stall of 150 ms. Waits, queries and very large deltas are delayed that long.
+	stayDuration = 200 * time.Millisecond
+	// failoverDuration is the mean time for which an agent spares the controllers new work after it has lost one.
+	failoverDuration = 200 * time.Millisecond
+)
 
-// backupChoice is the contact that has been asked to be the backup of epoch. The zero value means none.
-type backupChoice struct {
-	contact *contact
-	epoch   uint64
+// backupRequest is what the probes of a contact ask for. The zero value is nothing.
+type backupRequest struct {
+	epoch uint64
+	// firstBackup, unless empty, sends before this contact does.
+	firstBackup string
 }
 
-// maintainBackup asks the best standby that offers it. Outside a review it replaces only a backup that cannot serve.
-// One in its hold-down is kept, because a stall that has ended says little about the next.
-func (s *selector) maintainBackup(isReviewDue bool) {
-	m, previous := &s.master, s.backup
-	if !m.isSwept() || !s.isMonitored() || m.isDiverged || s.isMasterForeign() {
+// maintainBackups asks the standbys that offer it, in their order.
+func (s *selector) maintainBackups() {
+	m := &s.master
+	if !m.isSwept() || !s.isDue(s.nextBackupReview) {
 		return
 	}
-	if c := previous.contact; c != nil && (!slices.Contains(s.contacts, c) || c.status.Leaving || m.status.IsFailing(c.peerName)) {
-		s.backup = backupChoice{}
-	}
-	if s.backup.epoch == m.epoch && !isReviewDue {
+	s.nextBackupReview = max(s.nextReview, s.now+failoverDuration)
+	if !s.isMonitored() || m.isDiverged || s.isMasterForeign() {
 		return
 	}
-	if next := s.findStandby(func(c *contact) bool { return c.status.OffersBackup }); next != nil {
-		s.backup = backupChoice{next, m.epoch}
+	first := s.findStandby(func(c *contact) bool { return c.status.OffersBackup })
+	second := s.findStandby(func(c *contact) bool { return c.status.OffersBackup && c != first })
+	for _, c := range s.contacts {
+		var request backupRequest
+		switch c {
+		case first:
+			request = backupRequest{epoch: m.epoch}
+		case second:
+			request = backupRequest{m.epoch, first.peerName}
+		}
+		// A controller that lags, or has loaded a checkpoint, is asked again.
+		if request != c.backup || c.status.BackupEpoch != request.epoch {
+			c.backup = request
+			s.probeStandby(c)
+		}
 	}
-	if s.backup != previous && s.backup.contact != nil {
-		s.probeStandby(s.backup.contact)
-	}
-	if previous.contact != s.backup.contact && slices.Contains(s.contacts, previous.contact) {
-		s.probeStandby(previous.contact)
-	}
+}
+
+// isBackup reports whether c is a backup that the agent keeps. That includes one in
+// its hold-down: a replacement costs a handshake and a subscription, and may stall as well.
+func (s *selector) isBackup(c *contact) bool {
+	return c.status.BackupEpoch != 0 && c.status.BackupEpoch == s.master.epoch && !c.status.Leaving &&
+		!protocol.IsLagging(c.status.GetStaleness()) && !s.master.lastStatus.IsFailing(c.peerName)
 }
 
 // isStaying reports whether the agent waits for the end of the master's stall. verdict is the latest Status that reports it.
 func (s *selector) isStaying(verdict *protocol.Status) bool {
-	m, backup := &s.master, s.backup.contact
-	if backup == nil || backup.status.BackupEpoch != m.epoch || !slices.Contains(s.contacts, backup) ||
-		!verdict.IsStalled(m.peerName) || verdict.IsFailing(backup.peerName) {
+	m := &s.master
+	if !verdict.IsStalled(m.peerName) || !slices.ContainsFunc(s.contacts, func(c *contact) bool { return s.isBackup(c) && !verdict.IsFailing(c.peerName) }) {
 		return false
 	}
 	m.stayDeadline = cmp.Or(m.stayDeadline, s.now+s.addJitter(stayDuration))

@@ -86,6 +86,7 @@ func (s *selector) recordSnapshotBegin(begin *protocol.SnapshotBegin, isFork boo
 
 func (s *selector) recordSweep() {
 	s.master.sweepTime, s.master.lastProgress, s.helloCount = s.now, s.now, 0
+	s.nextBackupReview = s.now + s.addJitter(failoverDuration)
 	s.slowTransferCount = s.slowTransferCount * 3 / 4
 }
 

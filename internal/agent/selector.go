@@ -68,6 +68,7 @@ type contact struct {
 	// askTime is the start of the dial or of the nonce, until it is answered. confirmedTime is the last answered one.
 	askTime, confirmedTime instant
 	nextProbe              instant
+	backup                 backupRequest
 }
 
 // transport performs the selector's decisions. No method blocks, or calls the selector.
@@ -95,12 +96,12 @@ type selector struct {
 	candidates []*candidate
 	contacts   []*contact
 	master     master
-	backup     backupChoice
 	// weightedCount is the number of candidates with a weight.
 	weightedCount int
 	// outageStart is set from a fault until a session has been healthy for maxBackoff.
 	outageStart, faultStart, faultEnd            instant
 	nextDial, nextHello, nextReview, nextVerdict instant
+	nextBackupReview                             instant
 	// slowTransferCount grows with each transfer that was too slow, and falls with each
 	// sweep. helloCount counts the sessions since the last sweep.
 	slowTransferCount, helloCount int
@@ -212,6 +213,8 @@ func (s *selector) close(c *contact, reason error, retryAfter time.Duration) {
 	s.contacts = slices.DeleteFunc(s.contacts, func(other *contact) bool { return other == c })
 	if c == s.master.contact {
 		s.master.contact, s.faultStart = nil, 0
+	} else if c.backup.epoch != 0 { // Its own agents are moving now.
+		s.nextReview = max(s.nextReview, s.now+failoverDuration+s.addJitter(failoverDuration))
 	}
 	c.lastAttempt, c.retryTime = s.now, s.now+retryAfter+s.addJitter(s.getBackoff(maxBackoff))
 }
@@ -252,9 +255,7 @@ func (s *selector) ask(c *contact, interval time.Duration) *protocol.Probe {
 
 func (s *selector) probeStandby(c *contact) {
 	probe := s.ask(c, s.getProbeInterval())
-	if c == s.backup.contact {
-		probe.BackupEpoch = s.backup.epoch
-	}
+	probe.BackupEpoch, probe.FirstBackup = c.backup.epoch, c.backup.firstBackup
 	if s.master.contact != nil {
 		probe.Master = s.master.peerName
 		// A return waits until the hold-downs of the outage have ended, so that it goes straight to the best

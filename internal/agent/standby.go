@@ -29,7 +29,7 @@ func (s *selector) getPreference(c *contact) uint {
 }
 
 // isStandby reports whether c is worth keeping.
-func (s *selector) isStandby(c *contact) bool { return c == s.backup.contact || s.isUsable(c) }
+func (s *selector) isStandby(c *contact) bool { return s.isBackup(c) || s.isUsable(c) }
 
 // findStandby returns the most preferred standby that satisfies isEligible, or nil.
 func (s *selector) findStandby(isEligible func(*contact) bool) (found *contact) {
@@ -64,7 +64,7 @@ func (s *selector) awaitsBetterStandby(found *contact, answerTime instant) bool 
 // master. It dials at most once per reviewInterval.
 func (s *selector) maintainStandby() {
 	isReviewDue := s.isDue(s.nextReview)
-	s.maintainBackup(isReviewDue)
+	s.maintainBackups()
 	if isReviewDue || len(s.contacts) > s.getStandbyCount() {
 		s.closeSpareContacts()
 	}
@@ -86,8 +86,7 @@ func (s *selector) maintainStandby() {
 	for _, c := range s.contacts {
 		// A standby that detects failures reports a verdict unasked, once it knows the master.
 		skipsHeartbeat := hasPreferredMaster && c.status.DetectsFailures && s.isUsable(c) && c.confirmedTime > max(s.master.helloTime, s.now-3*reviewInterval)
-		isUnconfirmedBackup := c == s.backup.contact && c.status.BackupEpoch != s.backup.epoch
-		if c.openTime != 0 && (!skipsHeartbeat || isUnconfirmedBackup) {
+		if c.openTime != 0 && !skipsHeartbeat {
 			s.probeStandby(c)
 		}
 	}

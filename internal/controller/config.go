@@ -71,6 +71,9 @@ func (c *Config) Validate() error {
 	if c.Tuning.HoldDown < 0 || c.Tuning.MessageRate < 0 || c.CheckpointLogBytes < 0 {
 		return errors.New("the hold-down time, the message rate and the checkpoint size must not be negative")
 	}
+	if policy := c.Tuning.BackupPolicy; !slices.Contains([]session.BackupPolicy{"", session.BackupOff, session.BackupAdaptive, session.BackupFixed}, policy) {
+		return fmt.Errorf("the backup policy is %q, expected off, adaptive or fixed", policy)
+	}
 	return intent.ValidateZone(c.Zone)
 }
 

@@ -134,6 +134,8 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddCounter("bulk_wait_milliseconds", "The time that bulk transfers have waited for their turns.", uint64(sessionServer.Bulk.WaitTime.Milliseconds()))
 	scrape.AddGauge("waiting_transfers", "Snapshots, large deltas and checkpoints that wait for their turn.", float64(sessionServer.Bulk.WaitingCount))
 	scrape.AddGauge("session_backlog_seconds", "The 90th percentile over the sessions of the age of their oldest unsent or unapplied change.", c.sessionServer.GetBacklogAge().Seconds())
+	scrape.AddGauge("backed_up_agents", "Other controllers' agents whose changes this one holds as a backup.", float64(sessionServer.BackupCount))
+	scrape.AddGauge("backup_threshold_seconds", "The lag of a master at which this controller sends in its place.", sessionServer.BackupThreshold.Seconds())
 	scrape.AddGauge("datagram_sessions", "Mastered agents whose deltas are sent over UDP. The others use TCP.", float64(sessionServer.DatagramSessions))
 	scrape.AddCounter("datagrams_sent", "UDP datagrams sent to agents.", sessionServer.DatagramsSent)
 	scrape.AddCounter("datagram_fallbacks", "Times that a session has moved from UDP to TCP.", sessionServer.DatagramFallbacks)

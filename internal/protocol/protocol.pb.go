@@ -397,7 +397,9 @@ type Probe struct {
 	// Version 3. In a session: when the agent's current certificate expires, in Unix seconds, if that is soon.
 	CertificateExpiry int64 `protobuf:"varint,80,opt,name=certificate_expiry,json=certificateExpiry,proto3" json:"certificate_expiry,omitempty"`
 	// Version 4. On a standby connection: the controller should be the backup of this epoch, which master serves. 0 ends that.
-	BackupEpoch   uint64 `protobuf:"varint,40,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	BackupEpoch uint64 `protobuf:"varint,40,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	// Version 4. With backup_epoch, unless empty: the controller should send only while this other backup is late too.
+	FirstBackup   string `protobuf:"bytes,41,opt,name=first_backup,json=firstBackup,proto3" json:"first_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +558,13 @@ func (x *Probe) GetBackupEpoch() uint64 {
 		return x.BackupEpoch
 	}
 	return 0
+}
+
+func (x *Probe) GetFirstBackup() string {
+	if x != nil {
+		return x.FirstBackup
+	}
+	return ""
 }
 
 // WriteReport assigns a part of a switch's writes to one controller process.
@@ -2269,7 +2278,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xd7\x05\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xfa\x05\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -2291,7 +2300,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x0frequests_status\x18\x0f \x01(\bR\x0erequestsStatus\x126\n" +
 	"\x17accepts_rare_heartbeats\x18\x10 \x01(\bR\x15acceptsRareHeartbeats\x12-\n" +
 	"\x12certificate_expiry\x18P \x01(\x03R\x11certificateExpiry\x12!\n" +
-	"\fbackup_epoch\x18( \x01(\x04R\vbackupEpoch\"K\n" +
+	"\fbackup_epoch\x18( \x01(\x04R\vbackupEpoch\x12!\n" +
+	"\ffirst_backup\x18) \x01(\tR\vfirstBackup\"K\n" +
 	"\vWriteReport\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +

@@ -89,6 +89,7 @@ func (m *Probe) CloneVT() *Probe {
 	r.AcceptsRareHeartbeats = m.AcceptsRareHeartbeats
 	r.CertificateExpiry = m.CertificateExpiry
 	r.BackupEpoch = m.BackupEpoch
+	r.FirstBackup = m.FirstBackup
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -739,6 +740,9 @@ func (this *Probe) EqualVT(that *Probe) bool {
 		return false
 	}
 	if this.BackupEpoch != that.BackupEpoch {
+		return false
+	}
+	if this.FirstBackup != that.FirstBackup {
 		return false
 	}
 	if this.CertificateExpiry != that.CertificateExpiry {
@@ -1690,6 +1694,15 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.FirstBackup) > 0 {
+		i -= len(m.FirstBackup)
+		copy(dAtA[i:], m.FirstBackup)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstBackup)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.BackupEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupEpoch))
@@ -3454,6 +3467,10 @@ func (m *Probe) SizeVT() (n int) {
 	if m.BackupEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupEpoch))
 	}
+	l = len(m.FirstBackup)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.CertificateExpiry != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiry))
 	}
@@ -4794,6 +4811,38 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstBackup", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstBackup = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CertificateExpiry", wireType)

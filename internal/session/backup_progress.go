@@ -31,8 +31,10 @@ const (
 // BackupPolicy says when a backup sends. journal/two-sources.md compares them.
 type BackupPolicy string
 
-// The policies. With any other, the controller is no backup and reports no progress.
+// The policies. The empty one is BackupAdaptive.
 const (
+	// BackupOff makes the controller no backup, and it reports no progress, so its agents have none.
+	BackupOff BackupPolicy = "off"
 	// BackupAdaptive sends once the master lags by more than masters usually do.
 	BackupAdaptive BackupPolicy = "adaptive"
 	// BackupFixed sends once the master lags by backup.MinThreshold.
@@ -52,8 +54,8 @@ type BackupConfig struct {
 type backedUpMaster struct {
 	*backup.Master
 	bindings map[*binding]struct{}
-	// isReplaced means that the bindings send.
-	isReplaced bool
+	// isInTime means that it reports and is not late. isReplaced means that it is late, and this controller can send in its place.
+	isInTime, isReplaced bool
 	// The bindings need no change up to trimmedVersion.
 	trimmedVersion uint64
 }
@@ -115,7 +117,7 @@ func (srv *Server) ReceiveReport(packet []byte) {
 
 // exchangeProgress runs until ctx ends. An idle server wakes once per backup.MaxReportInterval.
 func (srv *Server) exchangeProgress(ctx context.Context) {
-	if policy := srv.config.Tuning.BackupPolicy; srv.config.Backup.SendReport == nil || policy != BackupAdaptive && policy != BackupFixed {
+	if srv.config.Backup.SendReport == nil || srv.config.Tuning.BackupPolicy == BackupOff {
 		return
 	}
 	for wait.Sleep(ctx, progressInterval) == nil {
@@ -142,7 +144,7 @@ func (srv *Server) exchangeProgress(ctx context.Context) {
 // takeReport returns the report that is due, or the zero value, and whether another will be due without a further version.
 func (srv *Server) takeReport(now time.Time) (report backup.Report, isPending bool) {
 	s, sentVersion := &srv.backups, srv.store.GetVersion()
-	if len(srv.sessions) == 0 {
+	if len(srv.sessions)+len(s.byHypervisor) == 0 {
 		return report, false
 	}
 	if delay := srv.sender.changes.getDelay(now); delay > 0 {
@@ -161,24 +163,22 @@ func (srv *Server) updateMasters(now time.Time) (isPending bool) {
 	// A controller that cannot keep up with its own agents takes on no others.
 	hasCapacity := !srv.packetLimiter.IsOverloaded() && srv.GetSendDelay() < backup.MaxThreshold
 	retainedVersion, masters := s.timeline.GetVersionBefore(now.Add(-backupRetention)), make([]*backup.Master, 0, 64)
+	hasNewLateness := false
 	for _, value := range s.masters.Range {
 		m := value.(*backedUpMaster)
 		masters = append(masters, m.Master)
-		isPending = m.Update(&s.timeline, max(s.threshold, backup.MinThreshold), now) && len(m.bindings) > 0 || isPending
+		isPending = m.Update(&s.timeline, max(s.threshold, backup.MinThreshold), now) && len(s.byHypervisor) > 0 || isPending
 		if m.trimmedVersion = retainedVersion; m.IsReporting(now) {
 			m.trimmedVersion = min(retainedVersion, m.SentVersion)
 		}
-		wasReplaced := m.isReplaced
-		if m.isReplaced = m.IsLate && hasCapacity; !m.isReplaced || wasReplaced {
-			continue
-		}
-		for b := range m.bindings {
-			if b.isDue() {
-				b.connection.schedule()
-			}
-		}
+		isInTime, isReplaced := m.IsReporting(now) && !m.IsLate, m.IsLate && hasCapacity
+		hasNewLateness = hasNewLateness || m.isInTime && !isInTime || isReplaced && !m.isReplaced
+		m.isInTime, m.isReplaced = isInTime, isReplaced
 	}
-	if srv.config.Tuning.BackupPolicy == BackupAdaptive {
+	if hasNewLateness {
+		s.scheduleDueBindings()
+	}
+	if srv.config.Tuning.BackupPolicy != BackupFixed {
 		s.threshold = backup.ComputeThreshold(masters, now)
 	}
 	for _, b := range s.uncollected {
@@ -189,4 +189,18 @@ func (srv *Server) updateMasters(now time.Time) (isPending bool) {
 	clear(s.uncollected)
 	s.uncollected = s.uncollected[:0]
 	return isPending
+}
+
+func (s *backupState) scheduleDueBindings() {
+	for _, value := range s.masters.Range {
+		m := value.(*backedUpMaster)
+		if !m.isReplaced {
+			continue
+		}
+		for b := range m.bindings {
+			if b.isDue() {
+				b.connection.schedule()
+			}
+		}
+	}
 }

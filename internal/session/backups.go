@@ -17,16 +17,19 @@ import (
 // maxEarlierHistoryCount bounds the history IDs in one delta of a backup. Each election adds two.
 const maxEarlierHistoryCount = 64
 
-// binding is the subscription of a backup. Server.mutex guards its fields other than the constant and atomic ones.
+// binding is the subscription of a backup. It outlives an epoch, because a
+// subscription is costly. Server.mutex guards its fields other than the atomic ones.
 type binding struct {
 	connection *connection
-	master     *backedUpMaster
-	epoch      uint64
-	// isVerified means that epoch was current after the subscription, so it is until the binding ends.
+	// request is the agent's last, or nil once its epoch is superseded.
+	request atomic.Pointer[bindingRequest]
+	// isVerified means that the epoch was current after request was set, so it is until request changes.
 	isVerified atomic.Bool
 	// agentVersion is a version that the agent has reached.
 	agentVersion atomic.Uint64
 
+	// master is that of the last request.
+	master     *backedUpMaster
 	subscriber *view.Subscriber
 	queue      backup.Queue
 	// changedVersion has last changed the view. queue lacks changes up to skippedVersion, and those up to sentVersion have been sent.
@@ -35,53 +38,68 @@ type binding struct {
 	isUncollected bool
 }
 
-// updateBinding follows the answer to each probe of a standby connection. It takes no lock unless the agent's request has changed.
-func (c *connection) updateBinding(probe *protocol.Probe) {
-	srv, current := c.server, c.binding.Load()
-	if current != nil && current.epoch == probe.BackupEpoch {
-		if probe.SwitchHistory != 0 {
-			current.agentVersion.Store(max(probe.SwitchVersion, current.agentVersion.Load()))
-		}
-		return
-	}
-	if current != nil {
-		srv.mutex.Run(c.endBinding)
-	}
-	master := srv.backups.findMaster(probe.Master)
-	isCurrent := func() bool { return srv.config.Backup.GetEpoch(c.hypervisor) == probe.BackupEpoch }
-	if probe.BackupEpoch == 0 || master == nil || !srv.offersBackup() || !isCurrent() {
-		return
-	}
-	b := &binding{connection: c, master: master, epoch: probe.BackupEpoch}
-	b.agentVersion.Store(b.epoch)
-	if probe.SwitchHistory != 0 {
-		b.agentVersion.Store(max(b.epoch, probe.SwitchVersion))
-	}
-	srv.subscribeBinding(b)
-	// The replica executes an entry before it publishes it. A later epoch is therefore visible now, or its publication ends the binding.
-	if !isCurrent() {
-		srv.mutex.Run(c.endBinding)
-		return
-	}
-	b.isVerified.Store(true)
-	c.pushStandbyStatus()
+// bindingRequest is immutable. firstBackup is nil if the binding is the first.
+type bindingRequest struct {
+	epoch               uint64
+	master, firstBackup *backedUpMaster
 }
 
-func (srv *Server) subscribeBinding(b *binding) {
+// getRequest returns nil unless b serves an epoch. Its result may be outdated if the caller does not hold Server.mutex.
+func (b *binding) getRequest() *bindingRequest {
+	if b == nil || !b.isVerified.Load() {
+		return nil
+	}
+	return b.request.Load()
+}
+
+// updateBinding follows the answer to each probe of a standby connection. It takes no lock unless the agent's request has changed.
+func (c *connection) updateBinding(probe *protocol.Probe) {
+	srv, b := c.server, c.binding.Load()
+	if b != nil && (probe.BackupEpoch == 0 || !srv.offersBackup()) {
+		srv.mutex.Run(c.endBinding)
+	}
+	request := &bindingRequest{probe.BackupEpoch, srv.backups.findMaster(probe.Master), srv.backups.findMaster(probe.FirstBackup)}
+	if request.epoch == 0 || request.master == nil || !srv.offersBackup() {
+		return
+	}
+	isCurrent := func() bool { return srv.config.Backup.GetEpoch(c.hypervisor) == request.epoch }
+	if current := b.getRequest(); (current == nil || *current != *request) && isCurrent() {
+		b = c.setBindingRequest(request)
+		// The replica executes an entry before it publishes it. A later epoch is therefore visible now, or its publication clears the request.
+		if b != nil && isCurrent() {
+			b.isVerified.Store(true)
+			c.pushStandbyStatus()
+		}
+	}
+	if b != nil && probe.SwitchHistory != 0 {
+		b.agentVersion.Store(max(probe.SwitchVersion, b.agentVersion.Load()))
+	}
+}
+
+// setBindingRequest subscribes c unless it has a binding. It returns nil if c has ended.
+func (c *connection) setBindingRequest(request *bindingRequest) *binding {
+	srv := c.server
 	srv.subscriptionMutex.Lock()
 	defer srv.subscriptionMutex.Unlock()
 	srv.mutex.Lock()
 	defer srv.mutex.Unlock()
-	c := b.connection
 	if c.state != stateStandby {
-		return
+		return nil
 	}
-	b.subscriber = srv.store.SubscribeChanges(c.hypervisor, b.recordChange)
-	b.skippedVersion = srv.store.GetVersion()
-	b.queue.Reset(backup.Position{Version: b.skippedVersion, Summary: b.subscriber.DiscardChanges()})
-	b.master.bindings[b] = struct{}{}
-	srv.backups.byHypervisor[c.hypervisor] = append(srv.backups.byHypervisor[c.hypervisor], b)
-	c.binding.Store(b)
+	b := c.binding.Load()
+	if b == nil {
+		b = &binding{connection: c, master: request.master, skippedVersion: srv.store.GetVersion()}
+		b.subscriber = srv.store.SubscribeChanges(c.hypervisor, b.recordChange)
+		b.queue.Reset(backup.Position{Version: b.skippedVersion, Summary: b.subscriber.DiscardChanges()})
+		srv.backups.byHypervisor[c.hypervisor] = append(srv.backups.byHypervisor[c.hypervisor], b)
+		c.binding.Store(b)
+	}
+	delete(b.master.bindings, b)
+	b.master, request.master.bindings[b] = request.master, struct{}{}
+	b.isVerified.Store(false)
+	b.request.Store(request)
+	b.agentVersion.Store(max(request.epoch, b.agentVersion.Load()))
+	return b
 }
 
 // detachBinding ends c's binding, if it has one, and returns its subscriber. The caller holds Server.mutex.
@@ -103,12 +121,12 @@ func (c *connection) detachBinding() (subscriber *view.Subscriber) {
 // endBinding requires Server.mutex.
 func (c *connection) endBinding() { c.server.unsubscribe(c.detachBinding()) }
 
-// endSupersededBindings precedes the publication of the entry that grants epoch, so
-// no backup holds a version of a later epoch than its own. The caller holds Server.mutex.
-func (srv *Server) endSupersededBindings(hypervisor string, epoch uint64) {
-	for _, b := range slices.Clone(srv.backups.byHypervisor[hypervisor]) {
-		if b.epoch < epoch {
-			b.connection.endBinding()
+// stopSupersededBindings precedes the publication of the entry that grants epoch, so
+// no backup sends a version of a later epoch than its own. The caller holds Server.mutex.
+func (srv *Server) stopSupersededBindings(hypervisor string, epoch uint64) {
+	for _, b := range srv.backups.byHypervisor[hypervisor] {
+		if request := b.request.Load(); request != nil && request.epoch < epoch {
+			b.request.Store(nil)
 		}
 	}
 }
@@ -117,7 +135,7 @@ func (srv *Server) endSupersededBindings(hypervisor string, epoch uint64) {
 // the agent lacks. The snapshot then needs no traversal of the view. The caller holds Server.mutex.
 func (c *connection) continueBinding(hello *protocol.Hello) {
 	b := c.binding.Load()
-	if b == nil || b.epoch != hello.ExpectedEpoch || hello.SwitchHistory == 0 ||
+	if b == nil || hello.SwitchHistory == 0 ||
 		hello.SwitchHistory != uint64(c.server.getHistoryID(hello.SwitchVersion)) || !b.queue.Covers(hello.SwitchVersion, hello.DigestLow) {
 		c.endBinding()
 		return
@@ -136,7 +154,7 @@ func (b *binding) recordChange() {
 		return
 	}
 	b.changedVersion = version
-	if b.master.isReplaced {
+	if b.master.isReplaced && b.isActive() {
 		srv.sender.changed = append(srv.sender.changed, b.connection)
 	}
 	if !b.isUncollected {
@@ -164,10 +182,15 @@ func (b *binding) collectChanges(now time.Time) {
 	srv.backups.chunks = changes.Chunks
 }
 
+// isActive reports whether the controllers that precede the backup are late. The caller holds Server.mutex.
+func (b *binding) isActive() bool {
+	request := b.getRequest()
+	return request != nil && b.master.isReplaced && (request.firstBackup == nil || !request.firstBackup.isInTime)
+}
+
 // isDue reports whether the agent lacks a change that the backup can send. The caller holds Server.mutex.
 func (b *binding) isDue() bool {
-	m := b.master
-	return m.isReplaced && b.changedVersion > max(m.SentVersion, b.sentVersion) && b.skippedVersion <= m.SentVersion && b.isVerified.Load()
+	return b.isActive() && b.changedVersion > max(b.master.SentVersion, b.sentVersion) && b.skippedVersion <= b.master.SentVersion
 }
 
 // appendBackupDelta appends what c's agent lacks because its master is late. It repeats the master's
@@ -188,7 +211,7 @@ func (r *round) appendBackupDelta(c *connection, now time.Time, hasBudget bool) 
 		return false
 	}
 	r.frames = protocol.AppendMessage(r.frames, &protocol.BackupDelta{
-		ClusterHash: protocol.HashClusterID(srv.clusterID), Epoch: b.epoch, Blocks: b.queue.GetBlocksAfter(b.sentVersion),
+		ClusterHash: protocol.HashClusterID(srv.clusterID), Epoch: b.getRequest().epoch, Blocks: b.queue.GetBlocksAfter(b.sentVersion),
 		Delta: &protocol.Delta{
 			Version: end.Version, History: uint64(history.GetID(end.Version)), EarlierHistories: earlierHistories,
 			EntryCount: end.Summary.Count, DigestHigh: end.Summary.DigestHigh, DigestLow: end.Summary.DigestLow,

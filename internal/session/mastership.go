@@ -158,7 +158,7 @@ func (srv *Server) proposeBatch(ctx context.Context, batch []Acquire) {
 // applied the entry that granted the epoch, so its snapshot cannot be older.
 func (srv *Server) applyAcquisition(acquisition Acquisition) {
 	if acquisition.Granted {
-		srv.endSupersededBindings(acquisition.Hypervisor, acquisition.Epoch)
+		srv.stopSupersededBindings(acquisition.Hypervisor, acquisition.Epoch)
 		srv.epochs[acquisition.Hypervisor] = srv.epochs[acquisition.Hypervisor].recordEpoch(acquisition.Epoch, time.Now())
 	}
 	if previous := srv.sessions[acquisition.Hypervisor]; previous != nil && acquisition.Granted {

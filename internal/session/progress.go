@@ -52,6 +52,9 @@ type Statistics struct {
 	DatagramSessions int
 	// Slowdown is the factor, at least 1, by which congestion lowers the packet rate.
 	Slowdown float64
+	// BackupThreshold is the lag at which this controller sends in place of a master, and BackupCount the number of the agents that it backs up.
+	BackupThreshold time.Duration
+	BackupCount     int
 	// Bulk describes the window of snapshots, large deltas and checkpoints.
 	Bulk egress.Statistics
 
@@ -108,6 +111,7 @@ func (srv *Server) GetStatistics() Statistics {
 	statistics := srv.statistics
 	statistics.SwitchWrites = srv.switchWrites.getTotal()
 	statistics.Sessions, statistics.Slowdown, statistics.Bulk = len(srv.sessions), srv.packetLimiter.GetSlowdown(), srv.config.Egress.GetStatistics()
+	statistics.BackupThreshold, statistics.BackupCount = srv.backups.threshold, len(srv.backups.byHypervisor)
 	statistics.Connections = len(srv.sender.connections)
 	for _, c := range srv.sessions {
 		if c.stream.IsActive() {

@@ -79,8 +79,8 @@ func (c *connection) getStandbyStatus() *protocol.Status {
 	srv := c.server
 	status := srv.getStatus()
 	status.OffersBackup = srv.offersBackup()
-	if b := c.binding.Load(); b != nil && b.isVerified.Load() && b.master.IsReporting(time.Now()) {
-		status.BackupEpoch = b.epoch
+	if request := c.binding.Load().getRequest(); request != nil && request.master.IsReporting(time.Now()) {
+		status.BackupEpoch = request.epoch
 	}
 	status.Leaving, status.IsFull, status.IsOverloaded = srv.isLeaving(), srv.isFull.Load(), srv.isOverloaded.Load()
 	if srv.hasState.Load() {

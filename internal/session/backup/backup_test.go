@@ -74,8 +74,8 @@ func TestThresholdFollowsTheUsualLagButNotASlowMasterOrAStall(t *testing.T) {
 		return 8*ms + time.Duration(random.Int64N(int64(8*ms)))
 	})
 	require.InDelta(t, 1, shares[0], 0.001)
-	require.InDelta(t, 0.1, shares[1], 0.02)
-	require.Less(t, max(shares[2], shares[3]), 0.03)
+	require.InDelta(t, 0.1, shares[1], 0.025)
+	require.Less(t, max(shares[2], shares[3]), 0.01)
 }
 
 func TestMasterWithoutReportsIsNotLate(t *testing.T) {

@@ -16,7 +16,9 @@ const (
 	MinThreshold = 5 * time.Millisecond
 	MaxThreshold = 50 * time.Millisecond
 	// A master's usual lag is the lagQuantile of its lags before each report. A sample changes it by at most lagStep.
-	lagQuantile, lagStep = 0.98, 0.05
+	lagQuantile, lagStep = 0.9, 0.02
+	// The threshold is lagFactor times the usual lag. A higher quantile would follow the catch-up after each stall.
+	lagFactor = 1.5
 )
 
 // Master is what a backup knows about another controller.
@@ -62,14 +64,14 @@ func (m *Master) Update(timeline *Timeline, threshold time.Duration, now time.Ti
 		if m.lag > m.usualLag {
 			factor = 1 + lagStep*lagQuantile
 		}
-		m.usualLag = min(max(time.Duration(float64(m.usualLag)*factor), MinThreshold), MaxThreshold)
+		m.usualLag = min(max(time.Duration(float64(m.usualLag)*factor), MinThreshold/2), MaxThreshold)
 	}
 	m.SentVersion, m.lag = sentVersion, timeline.GetLag(sentVersion, now)
 	m.IsLate = isReporting && m.lag > threshold
 	return isReporting && m.lag > 0
 }
 
-// ComputeThreshold returns the lower median of the usual lags, so that a minority of slow masters cannot raise it.
+// ComputeThreshold follows the lower median of the usual lags, so that a minority of slow masters cannot raise it.
 func ComputeThreshold(masters []*Master, now time.Time) time.Duration {
 	lags := make([]time.Duration, 0, 64)
 	for _, m := range masters {
@@ -81,5 +83,5 @@ func ComputeThreshold(masters []*Master, now time.Time) time.Duration {
 		return MinThreshold
 	}
 	slices.Sort(lags)
-	return max(lags[(len(lags)-1)/2], MinThreshold)
+	return min(max(time.Duration(lagFactor*float64(lags[(len(lags)-1)/2])), MinThreshold), MaxThreshold)
 }

@@ -30,7 +30,7 @@ func (c *controller) sendReport(packet []byte) {
 	}
 }
 
-// runBackupScenario runs test once hv-0 has a backup. ranked has its master, its backup and its second standby.
+// runBackupScenario runs test once hv-0 has a backup. ranked has its master and its two backups.
 func runBackupScenario(t *testing.T, configure func(*world), test func(w *world, h *hypervisor, ranked []*controller)) {
 	t.Parallel()
 	simulateWorld(t, 1, 5, true, func(w *world) {
@@ -126,21 +126,36 @@ func TestFailoverToTheBackupNeedsNoSubscription(t *testing.T) {
 	}
 }
 
+func TestSecondBackupSendsOnlyWhileTheFirstIsLateToo(t *testing.T) {
+	runBackupScenario(t, nil, func(w *world, h *hypervisor, ranked []*controller) {
+		ranked[0].running.close()
+		h.expectDelivery(w.apply(putPort(10, "hv-3")), backupDelay)
+		require.Zero(t, ranked[2].countBackupDeltas())
+		ranked[1].running.close()
+		for index := range 20 {
+			h.expectDelivery(w.apply(putPort(11+index, "hv-3")), 2*backupDelay)
+		}
+		h.expectMaster(ranked[2])
+	})
+}
+
+func blockReports(controllers ...*controller) {
+	for _, c := range controllers {
+		c.configure(func(c *controller) { c.blocksReports = true })
+	}
+}
+
 func TestAgentDoesNotStayWithoutAWorkingBackup(t *testing.T) {
 	for name, c := range map[string]struct {
 		prepare, fail func(ranked []*controller)
 		successorRank int
 	}{
-		"backup_fails_too": {fail: func(ranked []*controller) { ranked[1].running.close() }, successorRank: 2},
-		"udp_is_blocked": {prepare: func(ranked []*controller) {
-			ranked[1].configure(func(c *controller) { c.blocksReports = true })
-		}, successorRank: 1},
+		"only_backup_fails_too": {func(ranked []*controller) { blockReports(ranked[2]) }, func(ranked []*controller) { ranked[1].running.close() }, 2},
+		"udp_is_blocked":        {func(ranked []*controller) { blockReports(ranked...) }, nil, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runBackupScenario(t, nil, func(w *world, h *hypervisor, ranked []*controller) {
-				if c.prepare != nil {
-					c.prepare(ranked)
-				}
+				c.prepare(ranked)
 				time.Sleep(3 * time.Second)
 				w.applyLoad(200 * time.Millisecond)
 				require.Zero(t, ranked[1].countBackupDeltas())
