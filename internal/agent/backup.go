@@ -13,7 +13,7 @@ import (
 
 const (
 	// stayDuration is the mean time for which an agent with a backup stays with a master that is stalled. With the
-	// failure timeout it outlasts a stall of 150 ms. Waits, queries and very large deltas are delayed that long.
+	// failure timeout it outlasts a stall of 150 ms. Port status, queries and very large deltas are delayed that long.
 	stayDuration = 200 * time.Millisecond
 	// failoverDuration is the mean time for which an agent spares the controllers new work after it has lost one.
 	failoverDuration = 200 * time.Millisecond
@@ -51,6 +51,15 @@ func (s *selector) maintainBackups() {
 			c.backup = request
 			s.probeStandby(c)
 		}
+	}
+}
+
+// reportSwitch answers a backup's request for a probe.
+func (s *selector) reportSwitch(c *contact) {
+	if c != s.master.contact {
+		probe := s.askStandby(c)
+		probe.ReportsSwitch = true
+		s.transport.sendProbe(c, probe)
 	}
 }
 

@@ -149,7 +149,7 @@ func (l *link) readFrames() error {
 		case frame.Type == protocol.TypeWelcome:
 			err = l.handleWelcome(frame.Payload)
 		case frame.Type == protocol.TypeBackupDelta:
-			err = l.agent.table.receiveBackupDelta(frame.Payload)
+			err = l.handleBackupDelta(frame.Payload)
 		case session != nil:
 			err = session.handleFrame(frame)
 		default:
@@ -209,6 +209,8 @@ func (l *link) sendProbe(frames []byte, probe *protocol.Probe, isUrgent bool) {
 	isAwaited := true
 	if session := l.session.Load(); session != nil {
 		isAwaited = session.fillProbe(probe) || len(frames) > 0
+	} else if probe.ReportsSwitch {
+		l.agent.fillSwitchReport(probe)
 	}
 	l.agent.versions.fillProbe(probe)
 	probe.WriteReport = l.agent.writeCounts.getReport(l.controller.Name, l.processID.Load())

@@ -253,7 +253,9 @@ func (s *selector) ask(c *contact, interval time.Duration) *protocol.Probe {
 	return &protocol.Probe{Nonce: c.nonce}
 }
 
-func (s *selector) probeStandby(c *contact) {
+func (s *selector) probeStandby(c *contact) { s.transport.sendProbe(c, s.askStandby(c)) }
+
+func (s *selector) askStandby(c *contact) *protocol.Probe {
 	probe := s.ask(c, s.getProbeInterval())
 	probe.BackupEpoch, probe.FirstBackup = c.backup.epoch, c.backup.firstBackup
 	if s.master.contact != nil {
@@ -265,7 +267,7 @@ func (s *selector) probeStandby(c *contact) {
 		probe.RequestsReturn = isPreferred && c.confirmedTime != 0 && s.faultStart == 0 &&
 			s.master.isSwept() && s.now-s.master.sweepTime > attemptHoldDown+reviewInterval
 	}
-	s.transport.sendProbe(c, probe)
+	return probe
 }
 
 // getRank returns the index in the order of preference. An unknown name is last.

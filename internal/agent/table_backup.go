@@ -17,23 +17,46 @@ type waitingDeltas struct {
 	size   int
 }
 
-// receiveBackupDelta applies a delta from a standby now, or once the master's frames before it have arrived.
-func (t *table) receiveBackupDelta(payload []byte) error {
-	delta := &protocol.BackupDelta{}
+// handleBackupDelta also reports the switch's version to the backup, if a wait needs it.
+func (l *link) handleBackupDelta(payload []byte) error {
+	a, delta := l.agent, &protocol.BackupDelta{}
 	if err := delta.UnmarshalVT(payload); err != nil {
 		return err
 	}
+	a.table.receiveBackupDelta(delta)
+	if delta.RequestsProbe {
+		a.background.Go(func() {
+			a.table.flush(false)
+			l.update(func(s *selector) { s.reportSwitch(l.contact) })
+		})
+	}
+	return nil
+}
+
+// fillSwitchReport sets the fields of Probe.reports_switch. The version is 0 unless the switch is in the backup's epoch.
+func (a *Agent) fillSwitchReport(probe *protocol.Probe) {
+	fence := a.config.Switch.GetState().Fence
+	probe.Health = convertHealth(a.table.getHealth()) // Read after the version, so that it is at least as new.
+	if holdReason, switchError := a.table.getAlarms(); holdReason == "" && switchError == "" && fence.Epoch == probe.BackupEpoch {
+		probe.Version = fence.Version
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	probe.DuplicateIdentity = a.hasDuplicate()
+}
+
+// receiveBackupDelta applies a delta from a standby now, or once the master's frames before it have arrived.
+func (t *table) receiveBackupDelta(delta *protocol.BackupDelta) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	w := &t.waiting
-	if w.size+len(payload) > maxWaitingBackupSize {
-		return nil // The master sends it too.
+	if w.size+delta.SizeVT() > maxWaitingBackupSize {
+		return // The master sends it too.
 	}
 	w.deltas, w.size = append(w.deltas, delta), w.size+delta.SizeVT()
 	if len(w.deltas) == 1 { // An earlier one has failed at this version.
 		t.applyWaitingDeltas()
 	}
-	return nil
 }
 
 // applyWaitingDeltas requires mutex. A held table's input has no session, so it accepts none.

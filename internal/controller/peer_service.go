@@ -13,6 +13,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/session"
 )
 
 const (
@@ -73,6 +74,10 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(call.Msg.TimeoutMs)*time.Millisecond)
 	defer cancel()
+	if call.Msg.AsksBackups {
+		reached, conditions := s.sessionServer.WaitThroughBackups(ctx, call.Msg.Version, call.Msg.Hypervisors)
+		return connect.NewResponse(&peerapi.WaitForSwitchesResponse{Reached: reached, Conditions: exportConditions(conditions)}), nil
+	}
 	response := &peerapi.WaitForSwitchesResponse{Reached: s.sessionServer.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}
 	if call.Msg.IncludesEndedSessions {
 		response.Reached = slices.Compact(slices.Sorted(slices.Values(slices.Concat(response.Reached,
@@ -81,12 +86,17 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 	if len(response.Reached) < len(call.Msg.Hypervisors) {
 		response.Duplicates = s.sessionServer.FindDuplicates(call.Msg.Hypervisors)
 	}
-	for _, condition := range s.sessionServer.ListConditions(call.Msg.Hypervisors) {
-		response.Conditions = append(response.Conditions, &peerapi.SwitchCondition{
+	response.Conditions = exportConditions(s.sessionServer.ListConditions(call.Msg.Hypervisors))
+	return connect.NewResponse(response), nil
+}
+
+func exportConditions(conditions []session.Condition) (exported []*peerapi.SwitchCondition) {
+	for _, condition := range conditions {
+		exported = append(exported, &peerapi.SwitchCondition{
 			Hypervisor: condition.Hypervisor, HoldReason: condition.HoldReason, SwitchError: condition.SwitchError, Health: condition.Health,
 		})
 	}
-	return connect.NewResponse(response), nil
+	return exported
 }
 
 func (s peerService) QuerySwitches(ctx context.Context, call *connect.Request[peerapi.QuerySwitchesRequest]) (*connect.Response[peerapi.QuerySwitchesResponse], error) {

@@ -49,11 +49,11 @@ func (c *controller) resolveReportRoutes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, reportRouteInterval)
 	defer cancel()
 	var routes []*datagram.Route
-	for _, other := range computePlacement(c.node.GetStatus().Members, c.machine.GetSettings()) {
-		if other.Name == c.config.Name || other.Weight == 0 {
+	for _, other := range c.node.GetStatus().Members {
+		if other.Name == c.config.Name {
 			continue
 		}
-		addresses, _ := dial.Resolve(ctx, other.Address)
+		addresses, _ := dial.Resolve(ctx, other.AgentAddress)
 		for _, address := range addresses {
 			if remote, err := netip.ParseAddrPort(address); err == nil {
 				routes = append(routes, datagram.NewPeerRoute(remote))

@@ -141,30 +141,46 @@ func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging
 	ctx, cancel := context.WithTimeout(ctx, timeout+peers.ReportTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	s.peers.CallMasters(ctx, slices.Collect(maps.Keys(lagging)), func(ctx context.Context, master peers.Client, hypervisors []string) {
+	listLagging := func() []string {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return slices.Collect(maps.Keys(lagging))
+	}
+	record := func(hypervisors []string, response *peerapi.WaitForSwitchesResponse) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, hypervisor := range response.Duplicates {
+			duplicates[hypervisor] = true
+			delete(lagging, hypervisor)
+		}
+		health.record(hypervisors, response.Conditions)
+		s.machine.Removals.ConfirmVersion(version, response.Reached)
+		for _, hypervisor := range response.Reached {
+			if health.canForward(hypervisor) {
+				delete(lagging, hypervisor)
+			}
+		}
+		if len(lagging) == 0 {
+			cancel() // A stalled master has not answered yet.
+		}
+	}
+	var backups sync.WaitGroup
+	backups.Go(func() {
+		s.waitThroughBackups(ctx, version, listLagging, func(response *peerapi.WaitForSwitchesResponse) { record(response.Reached, response) })
+	})
+	s.peers.CallMasters(ctx, listLagging(), func(ctx context.Context, master peers.Client, hypervisors []string) {
 		if master == nil {
 			return
 		}
 		response, err := master.WaitForSwitches(ctx, connect.NewRequest(&peerapi.WaitForSwitchesRequest{
 			Version: version, Hypervisors: hypervisors, TimeoutMs: uint32(timeout.Milliseconds()),
 		}))
-		if err != nil {
-			return // These hypervisors keep lagging until a later round finds their master.
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, hypervisor := range response.Msg.Duplicates {
-			duplicates[hypervisor] = true
-			delete(lagging, hypervisor)
-		}
-		health.record(hypervisors, response.Msg.Conditions)
-		s.machine.Removals.ConfirmVersion(version, response.Msg.Reached)
-		for _, hypervisor := range response.Msg.Reached {
-			if health.canForward(hypervisor) {
-				delete(lagging, hypervisor)
-			}
+		if err == nil { // Otherwise these hypervisors keep lagging until a later round finds their master.
+			record(hypervisors, response.Msg)
 		}
 	})
+	cancel()
+	backups.Wait()
 }
 
 // listHypervisors returns the IDs of the registered hypervisors, sorted.

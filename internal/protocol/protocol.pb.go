@@ -399,7 +399,9 @@ type Probe struct {
 	// Version 4. On a standby connection: the controller should be the backup of this epoch, which master serves. 0 ends that.
 	BackupEpoch uint64 `protobuf:"varint,40,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	// Version 4. With backup_epoch, unless empty: the controller should send only while this other backup is late too.
-	FirstBackup   string `protobuf:"bytes,41,opt,name=first_backup,json=firstBackup,proto3" json:"first_backup,omitempty"`
+	FirstBackup string `protobuf:"bytes,41,opt,name=first_backup,json=firstBackup,proto3" json:"first_backup,omitempty"`
+	// Version 4. On a standby connection: version, health and duplicate_identity are set, as in a session.
+	ReportsSwitch bool `protobuf:"varint,42,opt,name=reports_switch,json=reportsSwitch,proto3" json:"reports_switch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +567,13 @@ func (x *Probe) GetFirstBackup() string {
 		return x.FirstBackup
 	}
 	return ""
+}
+
+func (x *Probe) GetReportsSwitch() bool {
+	if x != nil {
+		return x.ReportsSwitch
+	}
+	return false
 }
 
 // WriteReport assigns a part of a switch's writes to one controller process.
@@ -1787,7 +1796,9 @@ type BackupDelta struct {
 	// An entry.Chunk. It may repeat changes that the agent has.
 	Blocks []byte `protobuf:"bytes,3,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	// It has no base_version, and its earlier_histories reach back to the agent's last Probe.
-	Delta         *Delta `protobuf:"bytes,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	Delta *Delta `protobuf:"bytes,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	// Someone waits for the agent's version. The agent should send a Probe with reports_switch on this connection.
+	RequestsProbe bool `protobuf:"varint,5,opt,name=requests_probe,json=requestsProbe,proto3" json:"requests_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1848,6 +1859,13 @@ func (x *BackupDelta) GetDelta() *Delta {
 		return x.Delta
 	}
 	return nil
+}
+
+func (x *BackupDelta) GetRequestsProbe() bool {
+	if x != nil {
+		return x.RequestsProbe
+	}
+	return false
 }
 
 // Query is an operator's request, relayed by the master.
@@ -2278,7 +2296,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xfa\x05\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xa1\x06\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -2301,7 +2319,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x17accepts_rare_heartbeats\x18\x10 \x01(\bR\x15acceptsRareHeartbeats\x12-\n" +
 	"\x12certificate_expiry\x18P \x01(\x03R\x11certificateExpiry\x12!\n" +
 	"\fbackup_epoch\x18( \x01(\x04R\vbackupEpoch\x12!\n" +
-	"\ffirst_backup\x18) \x01(\tR\vfirstBackup\"K\n" +
+	"\ffirst_backup\x18) \x01(\tR\vfirstBackup\x12%\n" +
+	"\x0ereports_switch\x18* \x01(\bR\rreportsSwitch\"K\n" +
 	"\vWriteReport\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -2426,12 +2445,13 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x11earlier_histories\x18\a \x03(\v2!.holdfast.protocol.v1.HistorySpanR\x10earlierHistories\"J\n" +
 	"\vHistorySpan\x12!\n" +
 	"\flast_version\x18\x01 \x01(\x04R\vlastVersion\x12\x18\n" +
-	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\x91\x01\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\"\xb8\x01\n" +
 	"\vBackupDelta\x12!\n" +
 	"\fcluster_hash\x18\x01 \x01(\x06R\vclusterHash\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06blocks\x18\x03 \x01(\fR\x06blocks\x121\n" +
-	"\x05delta\x18\x04 \x01(\v2\x1b.holdfast.protocol.v1.DeltaR\x05delta\"\x86\x03\n" +
+	"\x05delta\x18\x04 \x01(\v2\x1b.holdfast.protocol.v1.DeltaR\x05delta\x12%\n" +
+	"\x0erequests_probe\x18\x05 \x01(\bR\rrequestsProbe\"\x86\x03\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\x04kind\x18\x02 \x01(\x0e2 .holdfast.protocol.v1.Query.KindR\x04kind\x12\x14\n" +

@@ -90,6 +90,7 @@ func (m *Probe) CloneVT() *Probe {
 	r.CertificateExpiry = m.CertificateExpiry
 	r.BackupEpoch = m.BackupEpoch
 	r.FirstBackup = m.FirstBackup
+	r.ReportsSwitch = m.ReportsSwitch
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -470,6 +471,7 @@ func (m *BackupDelta) CloneVT() *BackupDelta {
 	r.ClusterHash = m.ClusterHash
 	r.Epoch = m.Epoch
 	r.Delta = m.Delta.CloneVT()
+	r.RequestsProbe = m.RequestsProbe
 	if rhs := m.Blocks; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -743,6 +745,9 @@ func (this *Probe) EqualVT(that *Probe) bool {
 		return false
 	}
 	if this.FirstBackup != that.FirstBackup {
+		return false
+	}
+	if this.ReportsSwitch != that.ReportsSwitch {
 		return false
 	}
 	if this.CertificateExpiry != that.CertificateExpiry {
@@ -1326,6 +1331,9 @@ func (this *BackupDelta) EqualVT(that *BackupDelta) bool {
 	if !this.Delta.EqualVT(that.Delta) {
 		return false
 	}
+	if this.RequestsProbe != that.RequestsProbe {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1694,6 +1702,18 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.ReportsSwitch {
+		i--
+		if m.ReportsSwitch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.FirstBackup) > 0 {
 		i -= len(m.FirstBackup)
@@ -2954,6 +2974,16 @@ func (m *BackupDelta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestsProbe {
+		i--
+		if m.RequestsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Delta != nil {
 		size, err := m.Delta.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3471,6 +3501,9 @@ func (m *Probe) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReportsSwitch {
+		n += 3
+	}
 	if m.CertificateExpiry != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiry))
 	}
@@ -3906,6 +3939,9 @@ func (m *BackupDelta) SizeVT() (n int) {
 	if m.Delta != nil {
 		l = m.Delta.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequestsProbe {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4843,6 +4879,26 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FirstBackup = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsSwitch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReportsSwitch = bool(v != 0)
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CertificateExpiry", wireType)
@@ -7532,6 +7588,26 @@ func (m *BackupDelta) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,17 +45,19 @@ const (
 type BackupConfig struct {
 	// GetEpoch returns the epoch of hypervisor at the last published version, or at a later one. It may block.
 	GetEpoch func(hypervisor string) uint64
-	// SendReport passes packet to ReceiveReport of each other controller that has a weight, or loses it. It must not block.
+	// SendReport passes packet to ReceiveReport of each other controller, or loses it. It must not block.
 	// If it is nil, the controller is no backup and has none.
 	SendReport func(packet []byte)
 }
 
-// backedUpMaster is another controller. Server.mutex guards all but the methods of Master that say otherwise.
+// backedUpMaster is another controller. Server.mutex guards all but isStalled, and the methods of Master that say otherwise.
 type backedUpMaster struct {
 	*backup.Master
 	bindings map[*binding]struct{}
 	// isInTime means that it reports and is not late. isReplaced means that it is late, and this controller can send in its place.
 	isInTime, isReplaced bool
+	// isStalled means that it is late by stalledLag or more.
+	isStalled atomic.Bool
 	// The bindings need no change up to trimmedVersion.
 	trimmedVersion uint64
 }
@@ -167,13 +169,14 @@ func (srv *Server) updateMasters(now time.Time) (isPending bool) {
 	for _, value := range s.masters.Range {
 		m := value.(*backedUpMaster)
 		masters = append(masters, m.Master)
-		isPending = m.Update(&s.timeline, max(s.threshold, backup.MinThreshold), now) && len(s.byHypervisor) > 0 || isPending
+		isPending = m.Update(&s.timeline, max(s.threshold, backup.MinThreshold), now) || isPending
 		if m.trimmedVersion = retainedVersion; m.IsReporting(now) {
 			m.trimmedVersion = min(retainedVersion, m.SentVersion)
 		}
 		isInTime, isReplaced := m.IsReporting(now) && !m.IsLate, m.IsLate && hasCapacity
 		hasNewLateness = hasNewLateness || m.isInTime && !isInTime || isReplaced && !m.isReplaced
 		m.isInTime, m.isReplaced = isInTime, isReplaced
+		m.isStalled.Store(m.IsLate && m.Lag >= stalledLag)
 	}
 	if hasNewLateness {
 		s.scheduleDueBindings()

@@ -55,6 +55,12 @@ func (b *binding) getRequest() *bindingRequest {
 // updateBinding follows the answer to each probe of a standby connection. It takes no lock unless the agent's request has changed.
 func (c *connection) updateBinding(probe *protocol.Probe) {
 	srv, b := c.server, c.binding.Load()
+	if probe.ReportsSwitch {
+		srv.mutex.Run(func() {
+			c.probe = probe
+			c.releaseWaiters()
+		})
+	}
 	if b != nil && (probe.BackupEpoch == 0 || !srv.offersBackup()) {
 		srv.mutex.Run(c.endBinding)
 	}
@@ -135,6 +141,7 @@ func (srv *Server) stopSupersededBindings(hypervisor string, epoch uint64) {
 // the agent lacks. The snapshot then needs no traversal of the view. The caller holds Server.mutex.
 func (c *connection) continueBinding(hello *protocol.Hello) {
 	b := c.binding.Load()
+	c.probe, c.probedVersion = &protocol.Probe{}, 0 // The session reports anew.
 	if b == nil || hello.SwitchHistory == 0 ||
 		hello.SwitchHistory != uint64(c.server.getHistoryID(hello.SwitchVersion)) || !b.queue.Covers(hello.SwitchVersion, hello.DigestLow) {
 		c.endBinding()
@@ -188,9 +195,11 @@ func (b *binding) isActive() bool {
 	return request != nil && b.master.isReplaced && (request.firstBackup == nil || !request.firstBackup.isInTime)
 }
 
-// isDue reports whether the agent lacks a change that the backup can send. The caller holds Server.mutex.
+// isDue reports whether the agent lacks a change, or a wait its report, and the backup can send it. The caller holds Server.mutex.
 func (b *binding) isDue() bool {
-	return b.isActive() && b.changedVersion > max(b.master.SentVersion, b.sentVersion) && b.skippedVersion <= b.master.SentVersion
+	c := b.connection
+	return b.isActive() && b.skippedVersion <= b.master.SentVersion &&
+		(b.changedVersion > max(b.master.SentVersion, b.sentVersion) || c.needsProbe(c.server.store.GetVersion()))
 }
 
 // appendBackupDelta appends what c's agent lacks because its master is late. It repeats the master's
@@ -205,13 +214,18 @@ func (r *round) appendBackupDelta(c *connection, now time.Time, hasBudget bool) 
 		return false
 	}
 	b.collectChanges(now)
-	end, history := b.queue.GetEnd(), srv.config.GetHistory()
+	end, history := backup.Position{Version: srv.store.GetVersion(), Summary: b.queue.GetEnd().Summary}, srv.config.GetHistory()
 	earlierHistories := protocol.ListEarlierHistories(history, b.agentVersion.Load(), end.Version)
 	if !b.isDue() || len(earlierHistories) > maxEarlierHistoryCount {
 		return false
 	}
+	requestsProbe := c.needsProbe(end.Version)
+	if requestsProbe {
+		c.probedVersion = end.Version
+	}
 	r.frames = protocol.AppendMessage(r.frames, &protocol.BackupDelta{
-		ClusterHash: protocol.HashClusterID(srv.clusterID), Epoch: b.getRequest().epoch, Blocks: b.queue.GetBlocksAfter(b.sentVersion),
+		RequestsProbe: requestsProbe,
+		ClusterHash:   protocol.HashClusterID(srv.clusterID), Epoch: b.getRequest().epoch, Blocks: b.queue.GetBlocksAfter(b.sentVersion),
 		Delta: &protocol.Delta{
 			Version: end.Version, History: uint64(history.GetID(end.Version)), EarlierHistories: earlierHistories,
 			EntryCount: end.Summary.Count, DigestHigh: end.Summary.DigestHigh, DigestLow: end.Summary.DigestLow,

@@ -148,11 +148,16 @@ type waiter struct {
 // message and one answer for each session that had not reported version.
 // It never returns a duplicate identity, whose other switch gets no changes.
 func (srv *Server) WaitForVersion(ctx context.Context, version uint64, hypervisors []string) (reached []string) {
+	return srv.waitForConnections(ctx, version, hypervisors, func(hypervisor string) *connection { return srv.sessions[hypervisor] })
+}
+
+// waitForConnections calls findConnection under Server.mutex, which returns nil for a hypervisor that is left out.
+func (srv *Server) waitForConnections(ctx context.Context, version uint64, hypervisors []string, findConnection func(string) *connection) (reached []string) {
 	w := &waiter{version: version, done: make(chan struct{})}
 	var pending []*connection
 	srv.mutex.Lock()
 	for _, hypervisor := range hypervisors {
-		switch c := srv.sessions[hypervisor]; {
+		switch c := findConnection(hypervisor); {
 		case c == nil, c.probe.DuplicateIdentity:
 		case c.probe.Version >= version:
 			w.reached = append(w.reached, hypervisor)

@@ -606,6 +606,8 @@ type WaitForSwitchesRequest struct {
 	TimeoutMs   uint32                 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// A switch also counts as reached if it reported version in a session that has ended.
 	IncludesEndedSessions bool `protobuf:"varint,4,opt,name=includes_ended_sessions,json=includesEndedSessions,proto3" json:"includes_ended_sessions,omitempty"`
+	// The called controller answers as the backup of the switches, for those whose master is late.
+	AsksBackups bool `protobuf:"varint,5,opt,name=asks_backups,json=asksBackups,proto3" json:"asks_backups,omitempty"`
 	// If set, the called controller passes the request on to the member of this name.
 	RelayTo       string `protobuf:"bytes,40,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -666,6 +668,13 @@ func (x *WaitForSwitchesRequest) GetTimeoutMs() uint32 {
 func (x *WaitForSwitchesRequest) GetIncludesEndedSessions() bool {
 	if x != nil {
 		return x.IncludesEndedSessions
+	}
+	return false
+}
+
+func (x *WaitForSwitchesRequest) GetAsksBackups() bool {
+	if x != nil {
+		return x.AsksBackups
 	}
 	return false
 }
@@ -1168,13 +1177,14 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\bR\arevoked\x12)\n" +
 	"\x0erenewal_age_ms\x18\x03 \x01(\x03H\x00R\frenewalAgeMs\x88\x01\x01B\x11\n" +
-	"\x0f_renewal_age_ms\"\xc6\x01\n" +
+	"\x0f_renewal_age_ms\"\xe9\x01\n" +
 	"\x16WaitForSwitchesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vhypervisors\x18\x02 \x03(\tR\vhypervisors\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x126\n" +
-	"\x17includes_ended_sessions\x18\x04 \x01(\bR\x15includesEndedSessions\x12\x19\n" +
+	"\x17includes_ended_sessions\x18\x04 \x01(\bR\x15includesEndedSessions\x12!\n" +
+	"\fasks_backups\x18\x05 \x01(\bR\vasksBackups\x12\x19\n" +
 	"\brelay_to\x18( \x01(\tR\arelayTo\"\xb8\x01\n" +
 	"\x17WaitForSwitchesResponse\x12\x18\n" +
 	"\areached\x18\x01 \x03(\tR\areached\x12\x1e\n" +

@@ -245,6 +245,7 @@ func (m *WaitForSwitchesRequest) CloneVT() *WaitForSwitchesRequest {
 	r.Version = m.Version
 	r.TimeoutMs = m.TimeoutMs
 	r.IncludesEndedSessions = m.IncludesEndedSessions
+	r.AsksBackups = m.AsksBackups
 	r.RelayTo = m.RelayTo
 	if rhs := m.Hypervisors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -765,6 +766,9 @@ func (this *WaitForSwitchesRequest) EqualVT(that *WaitForSwitchesRequest) bool {
 		return false
 	}
 	if this.IncludesEndedSessions != that.IncludesEndedSessions {
+		return false
+	}
+	if this.AsksBackups != that.AsksBackups {
 		return false
 	}
 	if this.RelayTo != that.RelayTo {
@@ -1628,6 +1632,16 @@ func (m *WaitForSwitchesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.AsksBackups {
+		i--
+		if m.AsksBackups {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IncludesEndedSessions {
 		i--
 		if m.IncludesEndedSessions {
@@ -2332,6 +2346,9 @@ func (m *WaitForSwitchesRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
 	if m.IncludesEndedSessions {
+		n += 2
+	}
+	if m.AsksBackups {
 		n += 2
 	}
 	l = len(m.RelayTo)
@@ -3925,6 +3942,26 @@ func (m *WaitForSwitchesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesEndedSessions = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsksBackups", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AsksBackups = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayTo", wireType)

@@ -28,11 +28,10 @@ type Master struct {
 	report     uint64
 	reportedAt time.Time
 
-	// SentVersion is that of the last report before the last Update.
+	// Update sets these fields. SentVersion is that of the last report, and Lag the age of the version after it.
 	SentVersion   uint64
-	lag, usualLag time.Duration
-	// IsLate is set by Update.
-	IsLate bool
+	Lag, usualLag time.Duration
+	IsLate        bool
 }
 
 // RecordReport may be called from any goroutine. It ignores a report that a later one has overtaken.
@@ -61,14 +60,14 @@ func (m *Master) Update(timeline *Timeline, threshold time.Duration, now time.Ti
 	sentVersion, isReporting := m.getReport(now)
 	if sentVersion != m.SentVersion { // A stall is one sample, however long it is.
 		factor := 1 - lagStep*(1-lagQuantile)
-		if m.lag > m.usualLag {
+		if m.Lag > m.usualLag {
 			factor = 1 + lagStep*lagQuantile
 		}
 		m.usualLag = min(max(time.Duration(float64(m.usualLag)*factor), MinThreshold/2), MaxThreshold)
 	}
-	m.SentVersion, m.lag = sentVersion, timeline.GetLag(sentVersion, now)
-	m.IsLate = isReporting && m.lag > threshold
-	return isReporting && m.lag > 0
+	m.SentVersion, m.Lag = sentVersion, timeline.GetLag(sentVersion, now)
+	m.IsLate = isReporting && m.Lag > threshold
+	return isReporting && m.Lag > 0
 }
 
 // ComputeThreshold follows the lower median of the usual lags, so that a minority of slow masters cannot raise it.

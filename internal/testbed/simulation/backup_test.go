@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -136,6 +138,27 @@ func TestSecondBackupSendsOnlyWhileTheFirstIsLateToo(t *testing.T) {
 			h.expectDelivery(w.apply(putPort(11+index, "hv-3")), 2*backupDelay)
 		}
 		h.expectMaster(ranked[2])
+	})
+}
+
+func TestWaitThroughABackupEndsOnlyOnceTheSwitchHasTheVersion(t *testing.T) {
+	runBackupScenario(t, nil, func(w *world, h *hypervisor, ranked []*controller) {
+		listReached := func(c *controller, version uint64) []string {
+			ctx, cancel := context.WithTimeout(w.ctx, backupDelay)
+			defer cancel()
+			reached, _ := c.getSessionServer().WaitThroughBackups(ctx, version, []string{h.name})
+			return reached
+		}
+		ranked[0].running.close()
+		version := w.log.append(intent.NewAcquireCommand()).Result.Version // It does not change the view.
+		time.Sleep(2 * backupDelay)
+		require.Equal(t, []string{ranked[0].name}, ranked[4].getSessionServer().ListStalledMasters())
+		require.Empty(t, listReached(ranked[2], version))
+		require.Equal(t, []string{h.name}, listReached(ranked[1], version))
+		require.Equal(t, version, h.GetState().Fence.Version)
+
+		h.setFailure(errors.New("the switch is down"))
+		require.Empty(t, listReached(ranked[1], w.apply(putPort(10, "hv-3"))))
 	})
 }
 
