@@ -188,7 +188,7 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	tasks.Go(func() { c.followMembers(running) })
 	tasks.Go(func() { c.followSuspects(running) })
 	tasks.Go(func() { c.publishZone(running) })
-	tasks.Go(func() { runPeriodically(running, reportRouteInterval, c.resolveReportRoutes) })
+	tasks.Go(func() { c.followReportRoutes(running) })
 	tasks.Go(func() { c.resignDrainedLeadership(running) })
 	tasks.Go(func() { runPeriodically(running, agentVersionsInterval, c.reportAgentVersions) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })

@@ -3,17 +3,21 @@ package controller
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/session"
 	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 	"github.com/nalora-cloud/holdfast/internal/transport/dial"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // reportRouteInterval is how often the agent addresses of the other controllers are resolved.
-const reportRouteInterval = time.Second
+const reportRouteInterval = 10 * time.Second
 
 // reportSender sends this controller's progress to the UDP ports at which the others serve their agents.
 type reportSender struct {
@@ -44,21 +48,28 @@ func (c *controller) newBackupConfig(socket datagram.Socket) session.BackupConfi
 	}}
 }
 
-// resolveReportRoutes leaves out a controller whose address does not resolve. It is then no backup of this one's agents.
-func (c *controller) resolveReportRoutes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, reportRouteInterval)
-	defer cancel()
-	var routes []*datagram.Route
-	for _, other := range c.node.GetStatus().Members {
-		if other.Name == c.config.Name {
-			continue
-		}
-		addresses, _ := dial.Resolve(ctx, other.AgentAddress)
-		for _, address := range addresses {
-			if remote, err := netip.ParseAddrPort(address); err == nil {
-				routes = append(routes, datagram.NewPeerRoute(remote))
-			}
+// followReportRoutes resolves the members' agent addresses when the members change, and periodically, until ctx ends.
+func (c *controller) followReportRoutes(ctx context.Context) {
+	for c.reports.socket != nil {
+		membersChanged := c.node.MembersChanged()
+		others := slices.DeleteFunc(slices.Clone(c.node.GetStatus().Members), func(member consensus.Member) bool { return member.Name == c.config.Name })
+		routes := peers.CallMembers(others, func(member consensus.Member) []*datagram.Route { return resolveRoutes(ctx, member.AgentAddress) })
+		c.reports.routes.Store(new(slices.Concat(routes...)))
+		if !wait.SleepUntilSignal(ctx, reportRouteInterval, membersChanged) {
+			return
 		}
 	}
-	c.reports.routes.Store(&routes)
+}
+
+// resolveRoutes returns nil if address does not resolve. That controller is then no backup of this one's agents.
+func resolveRoutes(ctx context.Context, address string) (routes []*datagram.Route) {
+	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
+	defer cancel()
+	addresses, _ := dial.Resolve(ctx, address)
+	for _, resolved := range addresses {
+		if remote, err := netip.ParseAddrPort(resolved); err == nil {
+			routes = append(routes, datagram.NewPeerRoute(remote))
+		}
+	}
+	return routes
 }

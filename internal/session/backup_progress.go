@@ -20,6 +20,8 @@ const (
 	progressInterval = 2 * time.Millisecond
 	// reportIntervalPerController limits a controller to 5,000 reports a second, in and out.
 	reportIntervalPerController = 200 * time.Microsecond
+	// A controller whose link is slower than its peak rate by maxBackupSlowdown sends for no other.
+	maxBackupSlowdown = 4
 	// backupRetention is how long a backup keeps a change that its master has reported as sent. It covers a heavy tenant's interval and a repair.
 	backupRetention = 60 * time.Millisecond
 	// largeBackupRate bounds the bytes per second of the large changes that the backups keep.
@@ -65,9 +67,10 @@ type backedUpMaster struct {
 // backupState is the server's part of all bindings.
 type backupState struct {
 	// masters has a *backedUpMaster for each name that has sent a valid report.
-	masters   sync.Map
-	isOffered atomic.Bool
-	signal    chan struct{}
+	masters sync.Map
+	// lacksCapacity means that the controller cannot keep up with its own agents.
+	isOffered, lacksCapacity atomic.Bool
+	signal                   chan struct{}
 
 	// Server.mutex guards the following fields.
 	byHypervisor map[string][]*binding
@@ -152,8 +155,9 @@ func (srv *Server) takeReport(now time.Time) (report backup.Report, isPending bo
 	if delay := srv.sender.changes.getDelay(now); delay > 0 {
 		sentVersion = max(s.reportedVersion, s.timeline.GetVersionBefore(now.Add(-delay)))
 	}
-	age := now.Sub(s.reportedAt)
-	if age >= backup.MaxReportInterval || sentVersion != s.reportedVersion && age >= time.Duration(len(srv.placement))*reportIntervalPerController {
+	// On a congested link, the reports slow down with the deltas.
+	age, interval := now.Sub(s.reportedAt), max(progressInterval/2, time.Duration(len(srv.placement))*reportIntervalPerController)
+	if age >= backup.MaxReportInterval || sentVersion != s.reportedVersion && float64(age) >= float64(interval)*srv.packetLimiter.GetSlowdown() {
 		report, s.reportedVersion, s.reportedAt = backup.Report{Master: srv.config.Name, SentVersion: sentVersion}, sentVersion, now
 	}
 	return report, s.reportedVersion != srv.store.GetVersion()
@@ -162,8 +166,8 @@ func (srv *Server) takeReport(now time.Time) (report backup.Report, isPending bo
 // updateMasters starts the bindings of the masters that have become late. It reports whether any master lags.
 func (srv *Server) updateMasters(now time.Time) (isPending bool) {
 	s := &srv.backups
-	// A controller that cannot keep up with its own agents takes on no others.
-	hasCapacity := !srv.packetLimiter.IsOverloaded() && srv.GetSendDelay() < backup.MaxThreshold
+	hasCapacity := !srv.packetLimiter.IsOverloaded() && srv.packetLimiter.GetSlowdown() < maxBackupSlowdown && srv.GetSendDelay() < backup.MaxThreshold
+	s.lacksCapacity.Store(!hasCapacity)
 	retainedVersion, masters := s.timeline.GetVersionBefore(now.Add(-backupRetention)), make([]*backup.Master, 0, 64)
 	hasNewLateness := false
 	for _, value := range s.masters.Range {

@@ -79,7 +79,7 @@ func (c *connection) getStandbyStatus() *protocol.Status {
 	srv := c.server
 	status := srv.getStatus()
 	status.OffersBackup = srv.offersBackup()
-	if request := c.binding.Load().getRequest(); request != nil && request.master.IsReporting(time.Now()) {
+	if request := c.binding.Load().getRequest(); request != nil && request.master.IsReporting(time.Now()) && !srv.backups.lacksCapacity.Load() {
 		status.BackupEpoch = request.epoch
 	}
 	status.Leaving, status.IsFull, status.IsOverloaded = srv.isLeaving(), srv.isFull.Load(), srv.isOverloaded.Load()
