@@ -118,7 +118,10 @@ func runOnce(ctx context.Context, config Config) error {
 	c.writes = commit.NewPipeline(commit.Config{
 		Machine: c.machine, StartProposals: c.node.StartProposals, WaitForRead: c.waitForRead, GetReplicaLag: c.node.GetReplicaLag,
 		// The queued calls hold their shares of the write pool, and the rest of it is for the light tenants.
-		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4), GetBacklog: func() time.Duration { return c.sessionServer.GetBacklogAge() },
+		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4),
+		GetBacklogs: func() (typical, tail time.Duration) {
+			return c.sessionServer.GetBacklogAge(), c.sessionServer.GetTailBacklogAge()
+		},
 	})
 	c.peers = peers.NewClients(peers.Config{
 		LocalName: config.Name, Local: peerService{c}, Credentials: config.Credentials, DialerAdapter: network.AdaptDialer,

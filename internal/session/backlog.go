@@ -10,6 +10,11 @@ import (
 // slow agents do not raise it. A switch's delay is that at its last report, which comes once a second. It takes no lock.
 func (srv *Server) GetBacklogAge() time.Duration { return time.Duration(srv.sender.backlogAge.Load()) }
 
+// GetTailBacklogAge is GetBacklogAge for the 99th percentile, which a wide change waits for.
+func (srv *Server) GetTailBacklogAge() time.Duration {
+	return time.Duration(srv.sender.tailBacklogAge.Load())
+}
+
 // GetSendDelay returns how long the oldest unsent delta had waited for the link or the CPU, at most 10 ms ago.
 // It excludes the interval in which a heavy tenant's changes are collected. It takes no lock.
 func (srv *Server) GetSendDelay() time.Duration { return time.Duration(srv.sender.sendDelay.Load()) }
@@ -70,15 +75,16 @@ func (s *sender) measureBacklog(now time.Time) {
 		}
 		s.backlogAges, s.unsentAges = append(s.backlogAges, max(unsentAge, c.lag.applyDelay)), append(s.unsentAges, unsentAge)
 	}
-	s.backlogAge.Store(int64(computeNinetiethPercentile(s.backlogAges)))
-	s.unsentAge = computeNinetiethPercentile(s.unsentAges)
+	s.backlogAge.Store(int64(computePercentile(s.backlogAges, 90)))
+	s.tailBacklogAge.Store(int64(computePercentile(s.backlogAges, 99)))
+	s.unsentAge = computePercentile(s.unsentAges, 90)
 }
 
-// computeNinetiethPercentile sorts ages. It returns 0 if there are none.
-func computeNinetiethPercentile(ages []time.Duration) time.Duration {
+// computePercentile sorts ages. It returns 0 if there are none.
+func computePercentile(ages []time.Duration, percentile int) time.Duration {
 	if len(ages) == 0 {
 		return 0
 	}
 	slices.Sort(ages)
-	return ages[len(ages)*9/10]
+	return ages[len(ages)*percentile/100]
 }

@@ -27,9 +27,9 @@ const (
 type sender struct {
 	server *Server
 	// signal and timer each wake one idle writer.
-	signal                chan struct{}
-	timer                 *time.Timer
-	backlogAge, sendDelay atomic.Int64
+	signal                                chan struct{}
+	timer                                 *time.Timer
+	backlogAge, tailBacklogAge, sendDelay atomic.Int64
 
 	// Server.mutex guards the following fields.
 	connections []*connection

@@ -7,7 +7,9 @@ const (
 	// A transaction adds its call and its log entry, a switch its delta, and an entry its bytes and its flow write.
 	transactionWork = 8
 	switchesPerWork = 32
-	entriesPerWork  = 512
+	entriesPerWork  = 128
+	// Switches write in parallel, so a transaction pays for the entries of at most maxChargedSwitchCount.
+	maxChargedSwitchCount = 4000
 	// BytesPerOperation is the size of an ordinary operation in the log.
 	BytesPerOperation = 128
 	// MaxInlineOperationCount is the work that delays the transactions behind it in the log by about 12 ms.
@@ -29,7 +31,11 @@ type Cost struct {
 func (c Cost) getLogWork() int { return transactionWork + c.OperationCount }
 
 // getWork excludes the deltas, which fanOutMeter charges.
-func (c Cost) getWork() int { return c.getLogWork() + c.EntryCount/entriesPerWork }
+func (c Cost) getWork() int { return c.getLogWork() + c.getEntryWork() }
+
+func (c Cost) getEntryWork() int {
+	return c.EntryCount * maxChargedSwitchCount / max(c.SwitchCount, maxChargedSwitchCount) / entriesPerWork
+}
 
 func (c Cost) getFanOutWork() int { return c.SwitchCount / switchesPerWork }
 

@@ -28,6 +28,17 @@ const (
 	busyLightRate = 1000
 	// Any other shortage lowers it to minRateFactor of that.
 	minRateFactor = 1.0 / 16
+	// A few slow switches delay the other tenants' wide changes, but may have another cause. They lower the rate by
+	// tailDecay per sample to no less than initialHeavyRate, and keep it from growing above that for tailTimeout.
+	tailDecay   = 0.8
+	tailTimeout = 2 * time.Second
+	// The switches report late, so work that is mostly theirs grows by at most maxWideGrowth above initialHeavyRate.
+	maxWideGrowth = 1.1
+	// A shortage that begins while the heavy tenants use under two thirds of their rate probably has another cause, such as
+	// a failover. For graceTimeout, which outlasts one report of each switch, the rate stays above their demand.
+	graceTimeout = 1200 * time.Millisecond
+	// idleGrowth replaces rateGrowths while there is no light tenant.
+	idleGrowth = 1.5
 	// cautionTimeout is the time without a shortage that cancels one earlier shortage in rateGrowths.
 	cautionTimeout = 4 * time.Second
 
@@ -60,8 +71,9 @@ type loadEstimator struct {
 	lightWork, sampledLightWork, lightTransactions, heavyWork meter
 	// heavyLogWork is the log work in heavyWork, and startedLogWork the part of it that this controller has admitted.
 	heavyLogWork, startedLogWork meter
-	// contendedFor and shortFor are the remaining parts of contentionTimeout and shortageTimeout.
-	contendedFor, shortFor time.Duration
+	// These are the remaining parts of contentionTimeout, shortageTimeout, tailTimeout and graceTimeout.
+	contendedFor, shortFor, slowTailFor, graceFor time.Duration
+	graceRate                                     float64
 	// isShort says that a resource was short in the last sample.
 	isShort bool
 	// caution is cautionTimeout for each recent shortage, less the time since.
@@ -94,7 +106,9 @@ func (l *loadEstimator) advanceClocks(now time.Time) {
 
 // sampleMeters precedes adjustLimits.
 func (l *loadEstimator) sampleMeters(elapsed time.Duration) {
-	l.contendedFor, l.shortFor = max(0, l.contendedFor-elapsed), max(0, l.shortFor-elapsed)
+	for _, remaining := range [...]*time.Duration{&l.contendedFor, &l.shortFor, &l.slowTailFor, &l.graceFor} {
+		*remaining = max(0, *remaining-elapsed)
+	}
 	if l.lightTransactions.count > 0 {
 		l.contendedFor = contentionTimeout
 	}
@@ -109,11 +123,24 @@ func (l *loadEstimator) adjustLimits(gauge *pressureGauge) {
 	wasShort := l.isShort
 	l.isShort = current.getMax() > 1
 	l.adjustAllowance(current)
+	isWide := l.heavyWork.rate > 2*l.heavyLogWork.rate
+	if gauge.hasSlowTail && isWide {
+		l.slowTailFor, l.heavyRate = tailTimeout, max(l.heavyRate*tailDecay, min(l.heavyRate, initialHeavyRate))
+	}
 	if !l.isShort {
 		l.caution = max(0, l.caution-sampleInterval)
 		growth := min(l.getGrowth(), max(1, 1/gauge.latest.getMax()))
-		l.heavyRate = min(l.heavyRate*growth, max(2*l.heavyWork.rate, initialHeavyRate))
+		limit := 2 * l.heavyWork.rate
+		if l.slowTailFor > 0 {
+			limit = min(limit, l.heavyRate)
+		} else if isWide && l.contendedFor > 0 {
+			limit = min(limit, l.heavyRate*maxWideGrowth)
+		}
+		l.heavyRate = min(l.heavyRate*growth, max(limit, initialHeavyRate))
 	} else {
+		if l.shortFor == 0 && 3*l.heavyWork.rate < 2*l.heavyRate {
+			l.graceFor, l.graceRate = graceTimeout, 1.25*l.heavyWork.rate
+		}
 		l.shortFor = shortageTimeout
 		if !wasShort && 4*l.heavyWork.rate > l.heavyRate {
 			l.caution = min(l.caution+cautionTimeout, cautionTimeout*time.Duration(len(rateGrowths)-1))
@@ -121,6 +148,9 @@ func (l *loadEstimator) adjustLimits(gauge *pressureGauge) {
 		minRate := min(l.heavyRate, l.getMinLogRate())
 		if max(current.delivery, current.outcomes) > 1 {
 			minRate = l.getMinLogRate() * minRateFactor
+		}
+		if l.graceFor > 0 {
+			minRate = max(minRate, l.graceRate)
 		}
 		l.heavyRate = max(l.heavyRate*min(max(math.Pow(current.getMax(), -0.25), 0.5), 0.95), minRate)
 	}
@@ -141,6 +171,9 @@ func (l *loadEstimator) adjustAllowance(current pressure) {
 }
 
 func (l *loadEstimator) getGrowth() float64 {
+	if l.contendedFor == 0 {
+		return idleGrowth
+	}
 	return rateGrowths[(l.caution+cautionTimeout-1)/cautionTimeout]
 }
 

@@ -27,8 +27,9 @@ type Measurements struct {
 	BatchSeconds, SquaredBatchSeconds float64
 	// ReplicaBacklog is how far this replica's apply loop is behind the commit.
 	ReplicaBacklog time.Duration
-	// DeliveryDelay is how far the senders and the switches are behind this replica.
-	DeliveryDelay time.Duration
+	// DeliveryDelay is how far the senders and the switches are behind this replica, at the 90th
+	// percentile of the switches, and TailDeliveryDelay at the 99th.
+	DeliveryDelay, TailDeliveryDelay time.Duration
 	// OutcomePressure is above 1 while the recorded outcomes grow faster than their memory allows.
 	OutcomePressure float64
 }
@@ -57,7 +58,9 @@ func (m *recentMinimum) getMinimum() time.Duration { return min(m.current, m.pre
 // pressureGauge turns Measurements into a pressure.
 type pressureGauge struct {
 	latest, previous pressure
-	baseDelay        recentMinimum
+	// hasSlowTail says that light tenants have found TailDeliveryDelay above maxDeliveryDelay in the last sample.
+	hasSlowTail bool
+	baseDelay   recentMinimum
 }
 
 func (g *pressureGauge) addSample(now time.Time, elapsed time.Duration, measured Measurements, hasLightTenants bool) {
@@ -67,6 +70,7 @@ func (g *pressureGauge) addSample(now time.Time, elapsed time.Duration, measured
 		delivery: measured.DeliveryDelay.Seconds() / maxIdleDelay.Seconds(),
 		outcomes: measured.OutcomePressure,
 	}
+	g.hasSlowTail = hasLightTenants && measured.TailDeliveryDelay-g.baseDelay.getMinimum() > maxDeliveryDelay
 	if hasLightTenants {
 		seconds := max(elapsed, sampleInterval).Seconds()
 		g.latest.log = max(measured.BatchSeconds/seconds/maxApplyUtilization, measured.SquaredBatchSeconds/seconds/maxApplyWait.Seconds(),

@@ -297,7 +297,7 @@ func (s *Scheduler[Item]) RecordExecutions(executions ...Execution) {
 		}
 		s.load.heavyWork.count += work
 		s.load.heavyLogWork.count += execution.Cost.getLogWork()
-		if entryWork := execution.Cost.EntryCount / entriesPerWork; entryWork >= minWindow {
+		if entryWork := execution.Cost.getEntryWork(); entryWork >= minWindow {
 			s.feedbackEnd = now.Add(min(convertToDuration(float64(entryWork), minLogRate), feedbackDelay))
 		}
 		s.chargeShare(owner, &owner.shareAccount.executed, work)
@@ -369,6 +369,9 @@ func (s *Scheduler[Item]) addSample(now time.Time, elapsed time.Duration, measur
 	s.load.sampleMeters(elapsed)
 	s.gauge.addSample(now, elapsed, measured, s.load.contendedFor > 0)
 	s.load.adjustLimits(&s.gauge)
+	// A debt from a higher rate would outlast the shortage that it has caused.
+	latest := s.load.heavyClock + max(s.load.heavyRate, minLogRate)*maxDebtSeconds
+	s.heavyAccount = account{min(s.heavyAccount.estimated, latest), min(s.heavyAccount.executed, latest)}
 }
 
 // takeDueRequests returns the requests that the window and the rate admit, and when to call it again.

@@ -41,7 +41,7 @@ type testCluster struct {
 	// executedCosts has the tenants whose transactions cost other than their estimates.
 	executedCosts map[uint32]Cost
 	// backlog is a delivery delay that no load causes.
-	backlog time.Duration
+	backlog, tailBacklog time.Duration
 	// switchCapacity, unless it is 0, is the entries per second that all switches write, in order.
 	switchCapacity float64
 	latency        time.Duration
@@ -98,7 +98,7 @@ func (c *testCluster) newMeasurer() func() Measurements {
 		measuredDuration += busyDuration
 		return Measurements{
 			BatchSeconds: busyDuration.Seconds(), SquaredBatchSeconds: queued.Seconds() * sampleInterval.Seconds(),
-			DeliveryDelay: max(c.backlog, time.Until(c.switchesIdleAt)),
+			DeliveryDelay: max(c.backlog, time.Until(c.switchesIdleAt)), TailDeliveryDelay: c.tailBacklog,
 		}
 	}
 }
@@ -197,7 +197,7 @@ func TestLargeTenantIsNotDelayedWhileNoResourceIsShort(t *testing.T) {
 	for _, perSecond := range []int{1000, 10_000} {
 		for _, latency := range []time.Duration{commitLatency, 60 * time.Millisecond} {
 			c := runCluster(t, 1, 2*time.Second, func(c *testCluster) {
-				c.latency, c.switchCapacity = latency, 100e6
+				c.latency, c.switchCapacity, c.measureFrom = latency, 100e6, c.measureFrom.Add(time.Second)
 				c.startLightLoad()
 				c.startOpenLoop(1, perSecond, wideCost)
 			})
@@ -210,7 +210,7 @@ func TestLargeTenantDoesNotWaitForTheLargeTransactionsOfAnother(t *testing.T) {
 	c := runCluster(t, 1, 5*time.Second, func(c *testCluster) {
 		c.startLightLoad()
 		c.startOpenLoop(1, 1000, wideCost)
-		c.startOpenLoop(2, 1, Cost{OperationCount: 2500, EntryCount: 10_000_000})
+		c.startOpenLoop(2, 1, Cost{OperationCount: 2500, EntryCount: 20_000 * entriesPerWork})
 	})
 	assert.Less(t, c.maxLatency[1], c.maxLatency[lightTenant]+5*time.Millisecond)
 }
@@ -228,6 +228,20 @@ func TestShortageOfAFailoverDoesNotDelayALargeTenant(t *testing.T) {
 		}
 	})
 	assert.Less(t, c.maxLatency[1], 10*time.Millisecond)
+}
+
+func TestFewSlowSwitchesHoldAWideFloodAtTheInitialRate(t *testing.T) {
+	const seconds = 3
+	for _, switchCount := range []int{4000, 40_000} {
+		cost := Cost{OperationCount: 1, SwitchCount: switchCount, EntryCount: switchCount}
+		c := runCluster(t, 1, seconds*time.Second, func(c *testCluster) {
+			c.tailBacklog = time.Second
+			c.startLightLoad()
+			c.startFlood(0, 1, 400, cost)
+		})
+		assert.Less(t, c.appliedWork[1], initialHeavyRate*seconds*11/10)
+		assert.Greater(t, c.appliedWork[1], 1500*cost.getWork()*seconds)
+	}
 }
 
 func TestDistantSwitchesAreNoShortage(t *testing.T) {
@@ -248,7 +262,7 @@ func TestManyMediumTenantsThatOverloadTheSwitchesAreSlowed(t *testing.T) {
 			c.tasks.Go(func() {
 				// Each is within baseAllowance.
 				for ticks := time.Tick(20 * time.Millisecond); c.ctx.Err() == nil; <-ticks {
-					c.tasks.Go(func() { c.applyTransaction(0, 1+tenant, Cost{OperationCount: 1, EntryCount: 64_000}) })
+					c.tasks.Go(func() { c.applyTransaction(0, 1+tenant, Cost{OperationCount: 1, EntryCount: 125 * entriesPerWork}) })
 				}
 			})
 		}
@@ -296,7 +310,7 @@ func TestHeavyTenantsShareByWork(t *testing.T) {
 		c.startLightLoad()
 		c.startFlood(0, 1, 500, smallCost)
 		c.startFlood(0, 2, 4, largeCost)
-		c.startFlood(0, 3, 50, Cost{OperationCount: 1, EntryCount: 64_000})
+		c.startFlood(0, 3, 50, Cost{OperationCount: 1, EntryCount: 125 * entriesPerWork})
 	})
 	assert.InEpsilon(t, c.appliedWork[1], c.appliedWork[2], 0.15)
 	assert.InEpsilon(t, c.appliedWork[1], c.appliedWork[3], 0.15)
@@ -304,7 +318,7 @@ func TestHeavyTenantsShareByWork(t *testing.T) {
 
 func TestTenantPaysForItsExecutedCostAndNotItsEstimate(t *testing.T) {
 	const seconds = 20
-	for name, executed := range map[string]Cost{"operations": {OperationCount: 500}, "entries": {OperationCount: 1, EntryCount: 200_000}} {
+	for name, executed := range map[string]Cost{"operations": {OperationCount: 500}, "entries": {OperationCount: 1, EntryCount: 390 * entriesPerWork}} {
 		c := runCluster(t, 3, seconds*time.Second, func(c *testCluster) {
 			c.executedCosts, c.backlog = map[uint32]Cost{1: executed}, time.Second
 			c.startLightLoad()
@@ -395,7 +409,7 @@ func TestQueuedRequestIsRefusedAtItsDeadlineOrWhenItsCallerLeaves(t *testing.T) 
 }
 
 func TestTenantWithinItsAllowanceRecoversFromABurstDuringABacklog(t *testing.T) {
-	wideCost := Cost{OperationCount: 1, EntryCount: 64_000}
+	wideCost := Cost{OperationCount: 1, EntryCount: 125 * entriesPerWork}
 	c := runCluster(t, 1, 10*time.Second, func(c *testCluster) {
 		c.backlog, c.measureFrom = time.Second, c.measureFrom.Add(5*time.Second)
 		c.startLightLoad()

@@ -32,8 +32,8 @@ type Config struct {
 	GetReplicaLag func() consensus.ReplicaLag
 	// MaxQueuedCalls is that of admission.Config.
 	MaxQueuedCalls int
-	// GetBacklog returns admission.Measurements.DeliveryDelay.
-	GetBacklog func() time.Duration
+	// GetBacklogs returns admission.Measurements.DeliveryDelay and TailDeliveryDelay.
+	GetBacklogs func() (typical, tail time.Duration)
 }
 
 // Pipeline is safe for concurrent use.
@@ -129,8 +129,10 @@ func (p *Pipeline) NewIssuedAt() *timestamppb.Timestamp {
 func (p *Pipeline) getMeasurements() admission.Measurements {
 	machine := p.config.Machine
 	batchSeconds, squaredBatchSeconds := machine.TakeBatchSeconds()
+	deliveryDelay, tailDeliveryDelay := p.config.GetBacklogs()
 	return admission.Measurements{
-		BatchSeconds: batchSeconds, SquaredBatchSeconds: squaredBatchSeconds, ReplicaBacklog: p.config.GetReplicaLag().Backlog, DeliveryDelay: p.config.GetBacklog(),
+		BatchSeconds: batchSeconds, SquaredBatchSeconds: squaredBatchSeconds, ReplicaBacklog: p.config.GetReplicaLag().Backlog,
+		DeliveryDelay: deliveryDelay, TailDeliveryDelay: tailDeliveryDelay,
 		OutcomePressure: p.outcomes.measurePressure(machine.GetRequestBytes(), machine.GetRecordedRequestCount()),
 	}
 }
