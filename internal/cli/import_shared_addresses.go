@@ -27,7 +27,7 @@ func (r reservedPrefixes) addRouter(router *holdfastv1.Router, networks map[stri
 		targets = append(targets, route.NextHop)
 	}
 	for _, attachment := range router.GetInterfaces() {
-		targets = append(targets, networks[attachment.Network].GetDhcp().GetDnsServers()...)
+		targets = append(targets, networks[attachment.Network].ListDNSServers()...)
 	}
 	for _, attachment := range router.GetInterfaces() {
 		r.addAddresses(attachment.Network, targets...)
@@ -72,7 +72,7 @@ func markExportedConflicts(items []intentfile.Item) {
 	for id, network := range networks {
 		if network.Shared {
 			reserved[id] = map[netip.Prefix]bool{}
-			reserved.addAddresses(id, network.GetDhcp().GetDnsServers()...)
+			reserved.addAddresses(id, network.ListDNSServers()...)
 		}
 	}
 	for _, resource := range exported {

@@ -56,11 +56,15 @@ const (
 
 // The escaped kinds take the byte of a key that follows kindEscape. Their numbers are those that the other kinds leave.
 const (
-	KindPipelineOptions Kind = 0x10
-	KindDHCPServerIP    Kind = 0x11
+	KindPipelineOptions  Kind = 0x10
+	KindDHCPServerIP     Kind = 0x11
+	KindSubnetDHCPServer Kind = 0x12
+	KindSubnetDNSServer  Kind = 0x13
+	KindSubnetRoute      Kind = 0x14
+	KindNetworkMTU       Kind = 0x15
 
 	firstEscapedKind Kind = 0x10
-	escapedKindLimit Kind = 0x12
+	escapedKindLimit Kind = 0x16
 )
 
 // The wide kinds are escaped too. Their keys include an IPv6 address, and from firstWideValueKind on so do their values.

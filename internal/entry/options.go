@@ -10,6 +10,8 @@ const (
 	OptionPackedFlags PipelineOptions = 1 << 0
 	// OptionUnroutableDropped keeps routers and floating IPs from forwarding link-local and similar addresses.
 	OptionUnroutableDropped PipelineOptions = 1 << 1
+	// OptionOversizedReported passes a packet that exceeds a NetworkMTU to the agent.
+	OptionOversizedReported PipelineOptions = 1 << 2
 	// OptionOwnAnnouncementsMetered separates the agents' announcements from the others of a provider network.
 	OptionOwnAnnouncementsMetered PipelineOptions = 1 << 8
 	// OptionPriorityTagsRemoved treats a frame with VLAN ID 0 as untagged.
@@ -19,7 +21,7 @@ const (
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
-const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOwnAnnouncementsMetered |
+const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOversizedReported | OptionOwnAnnouncementsMetered |
 	OptionPriorityTagsRemoved |
 	OptionOtherDHCPForwarded
 

@@ -124,3 +124,23 @@ func appendStackOperand(buffer []byte, field Field) []byte {
 func decodeStackOperand(e *encodedAction) Field {
 	return decodeSubfield(e[12:], wire.Uint16(e[10:]), wire.Uint16(e[16:]))
 }
+
+// CheckLength sets the bit at Offset of Field if the frame has more than Length bytes, and else clears it (NXAST_CHECK_PKT_LARGER).
+// Open vSwitch translates the remaining actions for both results, so no caller of the flow may have actions left.
+type CheckLength struct {
+	Length uint16
+	Field  Field
+	Offset uint8
+}
+
+var codeCheckLength = declareAction(niciraAction+49, func(e *encodedAction) Action {
+	return CheckLength{wire.Uint16(e[10:]), decodeHeader(e[14:]), e[13]}
+})
+
+func (a CheckLength) appendText(text []byte) []byte {
+	return fmt.Appendf(text, "check_pkt_larger(%d)->%s", a.Length, a.Field.formatBits(int(a.Offset), 1))
+}
+
+func (a CheckLength) appendWire(buffer []byte) []byte {
+	return a.Field.appendNXMHeader(wire.AppendUint16(wire.AppendUint16(codeCheckLength.appendHeader(buffer), a.Length), uint16(a.Offset)))
+}

@@ -48,7 +48,7 @@ var features = []*feature{
 	&agentFeature, &dhcpFeature, &routerICMPFeature, &addressPairFeature, &providerFeature, &floatingIPFeature, &migrationFeature,
 	&foreignPortFeature, &guestMACFeature, &fragmentFeature, &pathMTUFeature, &pairClaimFeature, &ruleContextFeature,
 	&outsideSourceFeature, &floatingOwnerFeature, &arpLimitFeature, &dhcpRenewalFeature, &outsideDestinationFeature,
-	&packedFlagsFeature, &ipv6Feature, &unroutableFeature,
+	&packedFlagsFeature, &ipv6Feature, &subnetFeature, &mtuFeature, &unroutableFeature,
 	&ownAnnouncementFeature,
 	&priorityTagFeature, &dhcpServerIPFeature,
 }

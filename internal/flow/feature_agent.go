@@ -23,6 +23,8 @@ const (
 	// These two only apply a meter of the port.
 	requestBroadcast
 	requestARPInput
+	// RequestOversized has a routed packet that is longer than the MTU in RegisterMTU.
+	RequestOversized
 )
 
 // These meters are for the packets that come from no local port. Each source has
@@ -43,7 +45,7 @@ func (r Request) String() string {
 	return [...]string{
 		"", "answers the DHCP request", "reports the expired TTL to the sender", "resolves the next hop with ARP",
 		"learns from the ARP packet", "learns from the ARP packet", "learns from the ARP packet", "translates the ICMP error", "translates the ICMP error",
-		"answers the ARP request only if it is for the DHCP server", "", "",
+		"answers the ARP request only if it is for the DHCP server", "", "", "fragments the packet, or reports its length to the sender",
 	}[r]
 }
 

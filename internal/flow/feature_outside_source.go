@@ -2,9 +2,9 @@ package flow
 
 import "slices"
 
-// outsideMAC is the source MAC of a packet between a floating IP's translation and its output. Unlike
+// OutsideMAC is the source MAC of a packet between a floating IP's translation and its output. Unlike
 // a register, it also reaches the target of a migration. No port can have it, because it is a multicast address.
-const outsideMAC = 0xfffc << 32
+const OutsideMAC = 0xfffc << 32
 
 // outsideTenantShift is the offset of the bits of RegisterTenant that no tenant has, and that only the members in provider networks ignore.
 const outsideTenantShift = 24
@@ -12,17 +12,17 @@ const outsideTenantShift = 24
 // markOutside sets some of those bits if RegisterLookup is not 0.
 var markOutside = MoveBits{RegisterLookup, RegisterTenant, outsideTenantShift, 8}
 
-// deliveringFromOutside is the value of RegisterDelivering while the router's MAC replaces outsideMAC.
+// deliveringFromOutside is the value of RegisterDelivering while the router's MAC replaces OutsideMAC.
 const deliveringFromOutside = 4
 
-var matchOutsideMAC = matchExact(FieldEthSource, outsideMAC)
+var matchOutsideMAC = matchExact(FieldEthSource, OutsideMAC)
 
 // outsideSourceFeature keeps the source of a packet to a floating IP from passing for a member of a remote group that is in a private network.
 var outsideSourceFeature = feature{
 	isGuard: true,
 	staticRules: []Rule{
 		{TableInbound, priorityNormal + 1, []Match{matchIPv4, matchNoOwner},
-			[]Action{SetField{FieldEthSource, outsideMAC}, Move{FieldDestinationIP, RegisterNeighborIP}, Resubmit{TableNeighbors}}},
+			[]Action{SetField{FieldEthSource, OutsideMAC}, Move{FieldDestinationIP, RegisterNeighborIP}, Resubmit{TableNeighbors}}},
 		// Without a router, TableResolved drops the packet before the port's rules.
 		{TableInbound, priorityNormal + 2, []Match{matchIPv4, matchExact(RegisterRouter, 0), matchNoOwner}, []Action{Move{FieldDestinationIP, RegisterNeighborIP}, Resubmit{TableNeighbors}}},
 		{TableResolved, priorityNormal + 2, []Match{matchIPv4, matchOutsideMAC}, []Action{SetField{RegisterRouted, 1}, Resubmit{TableLocalSwitch}}},

@@ -91,6 +91,12 @@ const (
 	shapeOptionStatic
 	shapeDHCPBroadcast
 	shapeDHCPUnicast
+	shapeSubnetRoute
+	shapeSourceMTU
+	shapeEqualMTU
+	shapeCheckedMTU
+	shapeFloatingFragment
+	shapeFragmentMTU
 )
 
 // The wide shapes. Those from wideShapeLimit on are in unpacked_flags.go.

@@ -36,6 +36,7 @@ const (
 	TableFloatingOwner  Table = 52
 	TableGatewayPort    Table = 53
 	TableResolved       Table = 55
+	TableFragmentMTU    Table = 56
 	TableLocalSwitch    Table = 60
 	TableRemoteSwitch   Table = 65
 	TableCopy           Table = 66
@@ -68,6 +69,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableRoutes:         {"routes", "no route matches, the TTL expired, or an address is multicast, broadcast, link-local or loopback"},
 	TableNeighbors:      {"neighbors", "no port or router interface of the network has the IP"},
 	TableResolved:       {"ARP reply and router output", "the destination network has no router interface"},
+	TableFragmentMTU:    {"floating IP: fragment length", "the lookup failed"},
 	TableLocalSwitch:    {"local switching", "no local port of the tunnel packet's network has the destination MAC"},
 	TableRemoteSwitch:   {"remote switching", "no bound port of the network has the destination MAC, or it is multicast or broadcast"},
 	TableOutput:         {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},

@@ -58,9 +58,14 @@ func (p *parser) requireFeature(version uint32, path field, value any) {
 // beginExtension precedes the parsing of a field of FeatureVersion3, and only if that is set. No ID
 // is as long as the marker in the payload hash says, so other requests keep the hash of earlier releases.
 func (p *parser) beginExtension(name string, value any) {
+	p.beginExtensionOf(FeatureVersion3, name, value)
+}
+
+// beginExtensionOf is beginExtension for a field of featureVersion.
+func (p *parser) beginExtensionOf(featureVersion uint32, name string, value any) {
 	p.canonical.writeCount(MaxNameLength + 1)
 	p.canonical.writeString(name)
-	p.requireFeature(FeatureVersion3, field{name: name}, value)
+	p.requireFeature(featureVersion, field{name: name}, value)
 }
 
 // attributeTo follows the parsing of each operation.

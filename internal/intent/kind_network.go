@@ -29,6 +29,7 @@ type Network struct {
 	// Tag changes only with the tenant, from FeatureVersion4 on.
 	Tag entry.NetworkTag
 	NetworkExtension
+	NetworkLayout
 }
 
 // NetworkExtension has the fields of FeatureVersion3.
@@ -44,9 +45,11 @@ type NetworkServices struct {
 }
 
 // HasServices reports whether the network has an entry.PartitionServices.
-func (n *Network) HasServices() bool { return n.NetworkServices != NetworkServices{} }
+func (n *Network) HasServices() bool {
+	return n.NetworkServices != NetworkServices{} || len(n.Subnets) > 0
+}
 
-// countServiceEntries returns the size of the network's entry.PartitionServices.
+// countServiceEntries returns the size of the network's entry.PartitionServices, without any entry.NetworkMTU or entry.DHCPServerIP.
 func (n *Network) countServiceEntries() (count int) {
 	if n.HasServices() {
 		count += len(n.CIDRs)
@@ -54,8 +57,13 @@ func (n *Network) countServiceEntries() (count int) {
 	if n.Provider != nil {
 		count++
 	}
-	if n.DHCP != nil {
-		count += 1 + len(n.DHCP.DNSServers) + len(n.DHCP.ListRoutes())
+	if len(n.Subnets) > 0 {
+		count++
+	} else if n.DHCP != nil {
+		count += n.DHCP.countEntries()
+	}
+	for _, dhcp := range n.ScanSubnetDHCP() {
+		count += dhcp.countEntries()
 	}
 	return count
 }
@@ -85,8 +93,11 @@ func (n *Network) visitFields(v fieldVisitor) {
 	for i := range visitLength(v, &n.CIDRs) {
 		v.visitPrefix(&n.CIDRs[i])
 	}
-	isUsed := n.NetworkExtension != NetworkExtension{}
+	isUsed := n.NetworkExtension != NetworkExtension{} || n.hasLayout()
 	v.visitTag(&n.Tag, isUsed)
+	if v.isDecoding() {
+		n.NetworkLayout = NetworkLayout{}
+	}
 	if !hasExtension(v, &n.NetworkExtension, isUsed) {
 		return
 	}
@@ -97,6 +108,9 @@ func (n *Network) visitFields(v fieldVisitor) {
 	if visitPresence(v, &n.Provider) {
 		v.visitString(&n.Provider.PhysicalNetwork)
 		visitVarint(v, &n.Provider.VLAN)
+	}
+	if hasExtension(v, &n.NetworkLayout, n.hasLayout()) {
+		n.NetworkLayout.visitFields(v)
 	}
 }
 
@@ -112,7 +126,9 @@ func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
 		}
 		network.CIDRs[i] = cidr
 	}
-	network.DHCP, network.Provider = p.parseDHCP(source.Dhcp, network), p.parseProvider(source.Provider)
+	network.MTU = p.parseNetworkMTU(source.Mtu)
+	network.DHCP, network.Provider = p.parseDHCP("dhcp", source.Dhcp, network), p.parseProvider(source.Provider)
+	network.Subnets = p.parseSubnets(source.Subnets, network)
 	network.IsShared = source.Shared
 	if network.IsShared {
 		p.beginExtension("shared", true)
@@ -122,6 +138,7 @@ func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
 
 func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
 	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Dhcp: n.DHCP.export(), Provider: n.Provider.export(), Shared: n.IsShared, Labels: n.Labels.toMap()}
+	network.Mtu, network.Subnets = uint32(n.MTU), n.exportSubnets()
 	for _, cidr := range n.CIDRs {
 		network.Cidrs = append(network.Cidrs, cidr.String())
 	}

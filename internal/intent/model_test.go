@@ -98,7 +98,7 @@ func (m model) isUsedByOwner(network, ip string) bool {
 		}
 	}
 	return slices.ContainsFunc(domain, func(id string) bool {
-		return slices.Contains(m["network/"+id].GetNetwork().GetDhcp().GetDnsServers(), ip)
+		return slices.Contains(m["network/"+id].GetNetwork().ListDNSServers(), ip)
 	})
 }
 
@@ -112,8 +112,10 @@ func (m model) isValid() bool {
 	}
 	getCIDRs := func(network string) []string { return m["network/"+network].GetNetwork().GetCidrs() }
 	isNextHop := func(network, ip string) bool {
-		dhcp := m["network/"+network].GetNetwork().GetDhcp()
-		return dhcp.GetGateway() == ip || slices.ContainsFunc(dhcp.GetRoutes(), func(route *holdfastv1.Route) bool { return route.NextHop == ip })
+		resource := m["network/"+network].GetNetwork()
+		return slices.ContainsFunc(append(slices.Clone(resource.GetSubnets()), &holdfastv1.Subnet{Dhcp: resource.GetDhcp()}), func(subnet *holdfastv1.Subnet) bool {
+			return subnet.Dhcp.GetGateway() == ip || slices.ContainsFunc(subnet.Dhcp.GetRoutes(), func(route *holdfastv1.Route) bool { return route.NextHop == ip })
+		})
 	}
 	for name, resource := range m {
 		tenant := m.getTenant(name)

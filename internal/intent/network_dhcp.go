@@ -28,6 +28,8 @@ func (d *DHCP) ListRoutes() []entry.GuestRoute {
 	return append(slices.Clip(d.Routes), entry.GuestRoute{NextHop: d.Gateway})
 }
 
+func (d *DHCP) countEntries() int { return 1 + len(d.DNSServers) + len(d.ListRoutes()) }
+
 func (d *DHCP) visitFields(v fieldVisitor) {
 	v.visitIP(&d.Gateway)
 	visitVarint(v, &d.MTU)
@@ -41,37 +43,45 @@ func (d *DHCP) visitFields(v fieldVisitor) {
 	}
 }
 
-// parseDHCP returns nil if source is nil.
-func (p *parser) parseDHCP(source *holdfastv1.DHCP, network *Network) *DHCP {
+// parseDHCP returns nil if source, the field at fieldPath, is nil.
+func (p *parser) parseDHCP(fieldPath string, source *holdfastv1.DHCP, network *Network) *DHCP {
 	if source == nil {
 		return nil
 	}
 	p.beginExtension("dhcp", "")
-	dhcp := &DHCP{MTU: uint16(source.Mtu), LeaseSeconds: source.LeaseSeconds}
+	dhcp := &DHCP{LeaseSeconds: source.LeaseSeconds}
 	p.canonical.writeBool(source.Gateway != "")
 	if source.Gateway != "" {
-		dhcp.Gateway = p.parseNextHop(field{name: "dhcp.gateway"}, source.Gateway, network)
+		dhcp.Gateway = p.parseNextHop(field{name: fieldPath + ".gateway"}, source.Gateway, network)
 	}
-	if source.Mtu != 0 && (source.Mtu < minMTU || source.Mtu > math.MaxUint16) {
-		p.rejectValue(field{name: "dhcp.mtu"}, source.Mtu, "must be from %d to 65535", minMTU)
-	}
-	p.canonical.writeNumber(source.Mtu)
+	dhcp.MTU = p.parseMTU(field{name: fieldPath + ".mtu"}, source.Mtu, network.MTU)
 	p.canonical.writeNumber(source.LeaseSeconds)
-	for i := range p.checkCount("dhcp.dns_servers", len(source.DnsServers), MaxDNSServers) {
-		dhcp.DNSServers = append(dhcp.DNSServers, p.parseIP(newElementField("dhcp.dns_servers", i, ""), source.DnsServers[i]))
+	for i := range p.checkCount(fieldPath+".dns_servers", len(source.DnsServers), MaxDNSServers) {
+		dhcp.DNSServers = append(dhcp.DNSServers, p.parseIP(newElementField(fieldPath+".dns_servers", i, ""), source.DnsServers[i]))
 	}
-	for i := range p.checkCount("dhcp.routes", len(source.Routes), MaxDHCPRoutes) {
-		path, text := newElementField("dhcp.routes", i, "destination"), source.Routes[i].GetDestination()
+	for i := range p.checkCount(fieldPath+".routes", len(source.Routes), MaxDHCPRoutes) {
+		path, text := newElementField(fieldPath+".routes", i, "destination"), source.Routes[i].GetDestination()
 		destination := p.parsePrefix(path, text)
 		for _, earlier := range dhcp.ListRoutes() {
 			if earlier.Destination == destination {
 				p.rejectValue(path, text, "already has the next hop %s", earlier.NextHop)
 			}
 		}
-		nextHop := p.parseNextHop(newElementField("dhcp.routes", i, "next_hop"), source.Routes[i].GetNextHop(), network)
+		nextHop := p.parseNextHop(newElementField(fieldPath+".routes", i, "next_hop"), source.Routes[i].GetNextHop(), network)
 		dhcp.Routes = append(dhcp.Routes, entry.GuestRoute{Destination: destination, NextHop: nextHop})
 	}
 	return dhcp
+}
+
+// parseMTU accepts 0. Unless networkMTU is 0, mtu must not exceed it.
+func (p *parser) parseMTU(path field, mtu uint32, networkMTU uint16) uint16 {
+	if mtu != 0 && (mtu < minMTU || mtu > math.MaxUint16) {
+		p.rejectValue(path, mtu, "must be from %d to 65535", minMTU)
+	} else if networkMTU != 0 && mtu > uint32(networkMTU) {
+		p.rejectValue(path, mtu, "exceeds the network's mtu of %d", networkMTU)
+	}
+	p.canonical.writeNumber(mtu)
+	return uint16(mtu)
 }
 
 func (p *parser) parseNextHop(path field, text string, network *Network) entry.IP {
@@ -84,11 +94,11 @@ func (p *parser) parseNextHop(path field, text string, network *Network) entry.I
 	return ip
 }
 
-// countRouteBytes returns a bound for the routes of a DHCP reply: those of n, one to the next hops in each CIDR, and two to the agent's services.
-func (n *Network) countRouteBytes() int {
+// countRouteBytes returns a bound for the routes of a DHCP reply: those of dhcp, one to the next hops in each CIDR, and two to the agent's services.
+func (n *Network) countRouteBytes(dhcp *DHCP) int {
 	const hostRouteBytes = 9
 	byteCount, cidrs := 2*hostRouteBytes, map[entry.Prefix]bool{}
-	for _, route := range n.DHCP.ListRoutes() {
+	for _, route := range dhcp.ListRoutes() {
 		cidr, _ := n.findCIDR(route.NextHop)
 		byteCount, cidrs[cidr] = byteCount+5+int(route.Destination.Length+7)/8, true
 	}
@@ -97,34 +107,45 @@ func (n *Network) countRouteBytes() int {
 
 // checkRouteBytes rejects, from FeatureVersion5, routes that do not fit into a reply of 576 bytes. Those of old may stay.
 func (t *transaction) checkRouteBytes(network, old *Network) *Error {
-	if network.DHCP == nil || t.GetFeatureVersion() < FeatureVersion5 {
+	if t.GetFeatureVersion() < FeatureVersion5 {
 		return nil
 	}
-	if byteCount := network.countRouteBytes(); byteCount > MaxDHCPRouteBytes && (old == nil || old.DHCP == nil || byteCount > old.countRouteBytes()) {
-		return newConflict("dhcp.routes", len(network.DHCP.Routes), "these routes, and one to the next hops in each CIDR, take %d bytes of a DHCP reply, expected at most %d", byteCount, MaxDHCPRouteBytes)
+	for fieldPath, dhcp := range network.scanDHCP() {
+		byteCount := network.countRouteBytes(dhcp)
+		if byteCount > MaxDHCPRouteBytes && (dhcp != network.DHCP || old == nil || old.DHCP == nil || byteCount > old.countRouteBytes(old.DHCP)) {
+			return newConflict(fieldPath+".routes", len(dhcp.Routes), "these routes, and one to the next hops in each CIDR, take %d bytes of a DHCP reply, expected at most %d", byteCount, MaxDHCPRouteBytes)
+		}
 	}
 	return nil
 }
 
 // checkNextHop refuses ip for a floating IP or another tenant's port, which would receive the traffic of the whole network.
 func (n *Network) checkNextHop(path field, ip entry.IP) *Error {
-	if n.DHCP != nil && slices.ContainsFunc(n.DHCP.ListRoutes(), func(route entry.GuestRoute) bool { return route.NextHop == ip }) {
-		return newConflict(path.String(), ip, "is the dhcp.gateway or a next hop of network %q", n.ID)
+	for _, dhcp := range n.scanDHCP() {
+		if slices.ContainsFunc(dhcp.ListRoutes(), func(route entry.GuestRoute) bool { return route.NextHop == ip }) {
+			return newConflict(path.String(), ip, "is the dhcp.gateway or a next hop of network %q", n.ID)
+		}
 	}
 	return nil
 }
 
 // checkNextHopOwners is checkNextHop for a put of network. It needs the IPs of the end state.
 func (t *transaction) checkNextHopOwners(network *Network) *Error {
-	if network.DHCP == nil {
-		return nil
+	for fieldPath, dhcp := range network.scanDHCP() {
+		if err := t.checkRouteOwners(network, fieldPath, dhcp); err != nil {
+			return err
+		}
 	}
-	for index, route := range network.DHCP.ListRoutes() {
+	return nil
+}
+
+func (t *transaction) checkRouteOwners(network *Network, fieldPath string, dhcp *DHCP) *Error {
+	for index, route := range dhcp.ListRoutes() {
 		kind, id := t.GetIPOwner(network.Number, route.NextHop)
 		if kind == KindFloatingIP || kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 {
-			path := field{name: "dhcp.gateway"}
-			if index < len(network.DHCP.Routes) {
-				path = newElementField("dhcp.routes", index, "next_hop")
+			path := field{name: fieldPath + ".gateway"}
+			if index < len(dhcp.Routes) {
+				path = newElementField(fieldPath+".routes", index, "next_hop")
 			}
 			return newConflict(path.String(), route.NextHop, "is used by %s %q, but must not be a floating IP or belong to another tenant", kind, id)
 		}

@@ -21,7 +21,7 @@ func MayClaimSharedAddress(request *holdfastv1.ApplyRequest) bool {
 	return slices.ContainsFunc(request.GetOperations(), func(operation *holdfastv1.Operation) bool {
 		put := operation.GetPut()
 		return put.GetPort().GetTenant() != "" || put.GetRouter() != nil || put.GetNetwork().GetShared() ||
-			len(put.GetPort().GetAllowedAddressPairs())+len(put.GetNetwork().GetDhcp().GetDnsServers()) > 0
+			len(put.GetPort().GetAllowedAddressPairs())+len(put.GetNetwork().ListDNSServers()) > 0
 	})
 }
 
@@ -46,11 +46,11 @@ func (t *transaction) findRouter(network uint32) *Router {
 }
 
 // listDNSServers returns nil if n is nil.
-func (n *Network) listDNSServers() []entry.IP {
-	if n == nil || n.DHCP == nil {
-		return nil
+func (n *Network) listDNSServers() (servers []entry.IP) {
+	for _, dhcp := range n.scanDHCP() {
+		servers = append(servers, dhcp.DNSServers...)
 	}
-	return n.DHCP.DNSServers
+	return servers
 }
 
 // listAddressRoles returns what the tenant of network uses prefixes for.
@@ -157,8 +157,18 @@ func (t *transaction) checkPairPrefix(path field, network uint32, prefix entry.P
 
 // checkDNSServers checks the put of network. old may be nil.
 func (t *transaction) checkDNSServers(network, old *Network) *Error {
-	for index, server := range network.listDNSServers() {
-		if !t.isGuarding || slices.Contains(old.listDNSServers(), server) {
+	oldServers := old.listDNSServers()
+	for fieldPath, dhcp := range network.scanDHCP() {
+		if err := t.checkNewDNSServers(network, fieldPath, dhcp.DNSServers, oldServers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) checkNewDNSServers(network *Network, fieldPath string, servers, oldServers []entry.IP) *Error {
+	for index, server := range servers {
+		if !t.isGuarding || slices.Contains(oldServers, server) {
 			continue
 		}
 		serverNetwork := network.Number
@@ -170,7 +180,7 @@ func (t *transaction) checkDNSServers(network, old *Network) *Error {
 			}
 		}
 		if id := t.findForeignPort(serverNetwork, server); id != "" {
-			return newConflict(newElementField("dhcp.dns_servers", index, "").String(), server, foreignAddressInUse, id)
+			return newConflict(newElementField(fieldPath+".dns_servers", index, "").String(), server, foreignAddressInUse, id)
 		}
 	}
 	return nil

@@ -209,8 +209,9 @@ func (m *viewMeter) addChange(change Change) {
 			}
 		case *Network:
 			if other, _ := forms[after-side].(*Network); form.HasServices() && (other == nil || !form.hasEqualServices(other)) {
-				m.addEntries(entry.PartitionServices, form.Number, side, form.countServiceEntries())
+				m.addEntries(entry.PartitionServices, form.Number, side, m.measureServices(form))
 			}
+			m.addMTUEntry(form, forms[after-side], side)
 		case *SecurityGroup:
 			if other, _ := forms[after-side].(*SecurityGroup); other != nil && other.Tenant != form.Tenant {
 				m.addEntries(entry.PartitionSources, form.Number, side, 1)
@@ -228,7 +229,22 @@ func (m *viewMeter) addChange(change Change) {
 }
 
 func (n *Network) hasEqualServices(other *Network) bool {
-	return slices.Equal(n.CIDRs, other.CIDRs) && reflect.DeepEqual(n.NetworkServices, other.NetworkServices)
+	return slices.Equal(n.CIDRs, other.CIDRs) && reflect.DeepEqual(n.NetworkServices, other.NetworkServices) &&
+		n.MTU == other.MTU && slices.EqualFunc(n.Subnets, other.Subnets, func(a, b Subnet) bool { return reflect.DeepEqual(a, b) })
+}
+
+// addMTUEntry counts a changed entry.NetworkMTU. partitionCost covers the one of a partition that enters or leaves a view.
+func (m *viewMeter) addMTUEntry(network *Network, otherForm Resource, side side) {
+	other, _ := otherForm.(*Network)
+	if m.GetFeatureVersion() < FeatureVersion5 || network.GetLinkMTU() == 0 ||
+		other != nil && network.GetLinkMTU() == other.GetLinkMTU() && (network.Provider == nil) == (other.Provider == nil) {
+		return
+	}
+	if network.Provider != nil {
+		m.addEntries(entry.PartitionServices, network.Number, side, 1)
+	} else {
+		m.addEntries(entry.PartitionNetwork, network.Number, side, 1)
+	}
 }
 
 func (r *SecurityRule) hasEqualEntries(other *SecurityRule) bool {
@@ -435,9 +451,20 @@ func (m *viewMeter) measurePartition(partition entry.PartitionID) (views [2]hype
 // countServiceEntries is of the end state.
 func (m *viewMeter) countServiceEntries(number uint32) int {
 	if network := m.FindNetwork(number); network != nil {
-		return network.countServiceEntries()
+		return m.measureServices(network)
 	}
 	return 0
+}
+
+// measureServices includes each entry.DHCPServerIP, which no quota counts.
+func (m *viewMeter) measureServices(network *Network) int {
+	gateways := map[entry.IP]bool{}
+	if m.GetFeatureVersion() >= FeatureVersion5 {
+		for _, dhcp := range network.scanDHCP() {
+			gateways[dhcp.Gateway] = true
+		}
+	}
+	return network.countServiceEntries() + len(gateways)
 }
 
 func (m *viewMeter) measureRouter(number uint32) (views [2]hypervisorSet, size int) {

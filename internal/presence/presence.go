@@ -80,6 +80,10 @@ func CheckMessage(message protoreflect.Message, fields *Fields, allowsZeroValues
 			return &Error{"dhcp", "is blank: write {} to enable DHCP with its defaults, or omit it to disable DHCP"}
 		}
 		return written.rejectBlank("create an overlay network", "provider")
+	case *holdfastv1.Subnet:
+		if written.getState("dhcp").isBlank() {
+			return &Error{"dhcp", "is blank: write {} to enable DHCP with its defaults, or omit it to disable DHCP in this subnet"}
+		}
 	case *holdfastv1.Port:
 		// The network's tenant may disable port security in a shared network, and other tenants may not.
 		return written.rejectBlankSelection(allowsZeroValues, "use the network's tenant", "tenant")

@@ -51,6 +51,8 @@ func (e *execution) executeActions(actions []flow.Action) (next flow.Table, cont
 		case flow.Pop:
 			fields.Set(action.Field, e.stack[len(e.stack)-1])
 			e.stack = e.stack[:len(e.stack)-1]
+		case flow.CheckLength: // A Packet has no length, and fits every MTU.
+			fields.SetBits(action.Field, int(action.Offset), 1, flow.Bits{})
 		case flow.DecrementTTL:
 			if fields[flow.FieldTTL].Low <= 1 {
 				return 0, false

@@ -167,6 +167,7 @@ func (c *computation) addContributors(contributors contributorSet, partition ent
 	case entry.PartitionServices:
 		addOwner(intent.KindNetwork)
 	case entry.PartitionNetwork:
+		addOwner(intent.KindNetwork)
 		addReferrers(intent.KindNetwork, intent.KindPort, intent.KindRouter)
 		for id := range c.snapshot.ScanReferrers(intent.KindNetwork, number, intent.KindFloatingIP) {
 			contributors[resourceName{intent.KindPort, c.snapshot.FindResource(intent.KindFloatingIP, id).(*intent.FloatingIP).Port}] = true

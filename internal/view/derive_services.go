@@ -7,13 +7,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
-// This file derives the entries of feature versions 3 and 4.
+// This file derives the entries of feature versions 3 to 5.
 
-const (
-	// defaultMTU leaves 50 of 1,500 bytes to the Geneve encapsulation.
-	defaultMTU          = 1450
-	defaultLeaseSeconds = 12 * 60 * 60
-)
+const defaultLeaseSeconds = 12 * 60 * 60
 
 func (c *derivation) hasServices() bool { return c.featureVersion >= intent.FeatureVersion3 }
 
@@ -48,22 +44,30 @@ func (c *derivation) addNetwork(network *intent.Network) {
 		c.addDependency(attachment, entry.NewPartitionID(entry.PartitionServices, network.Number))
 		c.addServiceEntries(network)
 	}
+	if mtu := network.GetLinkMTU(); mtu != 0 && c.featureVersion >= intent.FeatureVersion5 {
+		kind, isProvider := entry.PartitionNetwork, network.Provider != nil
+		if isProvider {
+			kind = entry.PartitionServices
+		}
+		c.addEntry(entry.NewPartitionID(kind, network.Number), entry.NetworkMTU{MTU: mtu, IsProvider: isProvider}.Encode())
+	}
 }
 
 func (c *derivation) addServiceEntries(network *intent.Network) {
 	partition := entry.NewPartitionID(entry.PartitionServices, network.Number)
-	isProvider, fallbackMTU := network.Provider != nil, uint16(defaultMTU)
+	isProvider := network.Provider != nil
 	if isProvider {
 		c.addEntry(partition, entry.Provider{
 			PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN, HasVersion4Flows: c.hasVersion4Flows(),
 		}.Encode())
-		fallbackMTU = 0
 	}
 	for _, cidr := range network.CIDRs {
 		c.addEntry(partition, entry.GuestRoute{Destination: cidr, IsProvider: isProvider}.Encode())
 	}
-	if dhcp := network.DHCP; dhcp != nil {
-		c.addEntry(partition, entry.DHCPServer{LeaseSeconds: cmp.Or(dhcp.LeaseSeconds, defaultLeaseSeconds), MTU: cmp.Or(dhcp.MTU, fallbackMTU)}.Encode())
+	if len(network.Subnets) > 0 {
+		c.addSubnetEntries(partition, network)
+	} else if dhcp := network.DHCP; dhcp != nil {
+		c.addEntry(partition, newDHCPServer(network, dhcp).Encode())
 		if c.featureVersion >= intent.FeatureVersion5 {
 			c.addEntry(partition, entry.DHCPServerIP{IP: cmp.Or(dhcp.Gateway, entry.FallbackServerIP)}.Encode())
 		}
@@ -74,6 +78,31 @@ func (c *derivation) addServiceEntries(network *intent.Network) {
 			route.IsProvider = isProvider
 			c.addEntry(partition, route.Encode())
 		}
+	}
+}
+
+func newDHCPServer(network *intent.Network, dhcp *intent.DHCP) entry.DHCPServer {
+	return entry.DHCPServer{LeaseSeconds: cmp.Or(dhcp.LeaseSeconds, defaultLeaseSeconds), MTU: network.GetOfferedMTU(dhcp)}
+}
+
+func (c *derivation) addSubnetEntries(partition entry.PartitionID, network *intent.Network) {
+	serverIPs := map[entry.IP]bool{}
+	for subnet, dhcp := range network.ScanSubnetDHCP() {
+		if ip := cmp.Or(dhcp.Gateway, entry.FallbackServerIP); !serverIPs[ip] {
+			serverIPs[ip] = true
+			c.addEntry(partition, entry.DHCPServerIP{IP: ip}.Encode())
+		}
+		c.addEntry(partition, entry.SubnetDHCPServer{Subnet: subnet, DHCPServer: newDHCPServer(network, dhcp)}.Encode())
+		for index, server := range dhcp.DNSServers {
+			c.addEntry(partition, entry.SubnetDNSServer{Subnet: subnet, DNSServer: entry.DNSServer{Index: uint8(index), IP: server}}.Encode())
+		}
+		for index, route := range dhcp.ListRoutes() {
+			route.IsProvider = network.Provider != nil
+			c.addEntry(partition, entry.SubnetRoute{Subnet: subnet, Index: uint8(index), GuestRoute: route}.Encode())
+		}
+	}
+	if len(serverIPs) > 0 {
+		c.addEntry(partition, entry.DHCPServer{}.Encode())
 	}
 }
 

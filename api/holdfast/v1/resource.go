@@ -35,3 +35,12 @@ func (x *Resource) GetID() string {
 	return cmp.Or(x.GetHypervisor().GetId(), x.GetNetwork().GetId(), x.GetPort().GetId(), x.GetSecurityGroup().GetId(),
 		x.GetSecurityRule().GetId(), x.GetRouter().GetId(), x.GetFloatingIp().GetId())
 }
+
+// ListDNSServers returns those of the network's dhcp and of its subnets. x may be nil.
+func (x *Network) ListDNSServers() (servers []string) {
+	servers = append(servers, x.GetDhcp().GetDnsServers()...)
+	for _, subnet := range x.GetSubnets() {
+		servers = append(servers, subnet.GetDhcp().GetDnsServers()...)
+	}
+	return servers
+}

@@ -101,7 +101,11 @@ type Network struct {
 	// If set, the network is a segment of a physical network. From feature version 3.
 	Provider *Provider `protobuf:"bytes,5,opt,name=provider,proto3" json:"provider,omitempty"`
 	// Admits ports of other tenants. From feature version 3.
-	Shared        bool              `protobuf:"varint,6,opt,name=shared,proto3" json:"shared,omitempty"`
+	Shared bool `protobuf:"varint,6,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The longest IP packet, from 576 to 65535. It is the default of each dhcp.mtu, and their limit. From feature version 5.
+	Mtu uint32 `protobuf:"varint,7,opt,name=mtu,proto3" json:"mtu,omitempty"`
+	// From feature version 5.
+	Subnets       []*Subnet         `protobuf:"bytes,8,rep,name=subnets,proto3" json:"subnets,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,9 +183,77 @@ func (x *Network) GetShared() bool {
 	return false
 }
 
+func (x *Network) GetMtu() uint32 {
+	if x != nil {
+		return x.Mtu
+	}
+	return 0
+}
+
+func (x *Network) GetSubnets() []*Subnet {
+	if x != nil {
+		return x.Subnets
+	}
+	return nil
+}
+
 func (x *Network) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+// The options of one of a network's cidrs.
+type Subnet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cidr  string                 `protobuf:"bytes,1,opt,name=cidr,proto3" json:"cidr,omitempty"`
+	// Replaces the network's whole dhcp, for the ports whose first IP is in cidr and for the floating IPs there. If it is not set, they have none.
+	Dhcp          *DHCP `protobuf:"bytes,2,opt,name=dhcp,proto3" json:"dhcp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Subnet) Reset() {
+	*x = Subnet{}
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Subnet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Subnet) ProtoMessage() {}
+
+func (x *Subnet) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Subnet.ProtoReflect.Descriptor instead.
+func (*Subnet) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Subnet) GetCidr() string {
+	if x != nil {
+		return x.Cidr
+	}
+	return ""
+}
+
+func (x *Subnet) GetDhcp() *DHCP {
+	if x != nil {
+		return x.Dhcp
 	}
 	return nil
 }
@@ -199,7 +271,7 @@ type Provider struct {
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +283,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[2]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +296,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{2}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Provider) GetPhysicalNetwork() string {
@@ -247,7 +319,7 @@ type DHCP struct {
 	// The default router, an address in the network's cidrs.
 	Gateway    string   `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	DnsServers []string `protobuf:"bytes,2,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
-	// 0 means 1450, which fits into Geneve on an underlay with an MTU of 1500, or no value in a provider network.
+	// 0 means the network's mtu, or else 1450, which fits into Geneve on an underlay with an MTU of 1500, or no value in a provider network.
 	Mtu uint32 `protobuf:"varint,3,opt,name=mtu,proto3" json:"mtu,omitempty"`
 	// 0 means 43200.
 	LeaseSeconds uint32 `protobuf:"varint,4,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
@@ -259,7 +331,7 @@ type DHCP struct {
 
 func (x *DHCP) Reset() {
 	*x = DHCP{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +343,7 @@ func (x *DHCP) String() string {
 func (*DHCP) ProtoMessage() {}
 
 func (x *DHCP) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[3]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +356,7 @@ func (x *DHCP) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DHCP.ProtoReflect.Descriptor instead.
 func (*DHCP) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{3}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DHCP) GetGateway() string {
@@ -348,7 +420,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +432,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[4]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +445,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{4}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Port) GetId() string {
@@ -466,7 +538,7 @@ type AddressPair struct {
 
 func (x *AddressPair) Reset() {
 	*x = AddressPair{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +550,7 @@ func (x *AddressPair) String() string {
 func (*AddressPair) ProtoMessage() {}
 
 func (x *AddressPair) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[5]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +563,7 @@ func (x *AddressPair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressPair.ProtoReflect.Descriptor instead.
 func (*AddressPair) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{5}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddressPair) GetCidr() string {
@@ -527,7 +599,7 @@ type FloatingIP struct {
 
 func (x *FloatingIP) Reset() {
 	*x = FloatingIP{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +611,7 @@ func (x *FloatingIP) String() string {
 func (*FloatingIP) ProtoMessage() {}
 
 func (x *FloatingIP) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +624,7 @@ func (x *FloatingIP) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloatingIP.ProtoReflect.Descriptor instead.
 func (*FloatingIP) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{6}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FloatingIP) GetId() string {
@@ -609,7 +681,7 @@ type SecurityGroup struct {
 
 func (x *SecurityGroup) Reset() {
 	*x = SecurityGroup{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +693,7 @@ func (x *SecurityGroup) String() string {
 func (*SecurityGroup) ProtoMessage() {}
 
 func (x *SecurityGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +706,7 @@ func (x *SecurityGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecurityGroup.ProtoReflect.Descriptor instead.
 func (*SecurityGroup) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{7}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SecurityGroup) GetId() string {
@@ -683,7 +755,7 @@ type SecurityRule struct {
 
 func (x *SecurityRule) Reset() {
 	*x = SecurityRule{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +767,7 @@ func (x *SecurityRule) String() string {
 func (*SecurityRule) ProtoMessage() {}
 
 func (x *SecurityRule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +780,7 @@ func (x *SecurityRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecurityRule.ProtoReflect.Descriptor instead.
 func (*SecurityRule) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{8}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SecurityRule) GetId() string {
@@ -802,7 +874,7 @@ type Router struct {
 
 func (x *Router) Reset() {
 	*x = Router{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +886,7 @@ func (x *Router) String() string {
 func (*Router) ProtoMessage() {}
 
 func (x *Router) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +899,7 @@ func (x *Router) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Router.ProtoReflect.Descriptor instead.
 func (*Router) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{9}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Router) GetId() string {
@@ -877,7 +949,7 @@ type RouterInterface struct {
 
 func (x *RouterInterface) Reset() {
 	*x = RouterInterface{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +961,7 @@ func (x *RouterInterface) String() string {
 func (*RouterInterface) ProtoMessage() {}
 
 func (x *RouterInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +974,7 @@ func (x *RouterInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterInterface.ProtoReflect.Descriptor instead.
 func (*RouterInterface) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{10}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RouterInterface) GetNetwork() string {
@@ -939,7 +1011,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1023,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1036,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{11}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Route) GetDestination() string {
@@ -1003,7 +1075,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1087,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1100,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{12}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resource) GetKind() isResource_Kind {
@@ -1166,7 +1238,7 @@ type ResourceReference struct {
 
 func (x *ResourceReference) Reset() {
 	*x = ResourceReference{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1250,7 @@ func (x *ResourceReference) String() string {
 func (*ResourceReference) ProtoMessage() {}
 
 func (x *ResourceReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1263,7 @@ func (x *ResourceReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceReference.ProtoReflect.Descriptor instead.
 func (*ResourceReference) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{13}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResourceReference) GetKind() string {
@@ -1225,7 +1297,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1309,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1322,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{14}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Operation) GetAction() isOperation_Action {
@@ -1320,7 +1392,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1404,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1417,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{15}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ApplyRequest) GetRequestId() string {
@@ -1388,18 +1460,23 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x06labels\x18\x0e \x03(\v2#.holdfast.v1.Hypervisor.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x02\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05cidrs\x18\x03 \x03(\tR\x05cidrs\x12%\n" +
 	"\x04dhcp\x18\x04 \x01(\v2\x11.holdfast.v1.DHCPR\x04dhcp\x121\n" +
 	"\bprovider\x18\x05 \x01(\v2\x15.holdfast.v1.ProviderR\bprovider\x12\x16\n" +
-	"\x06shared\x18\x06 \x01(\bR\x06shared\x128\n" +
+	"\x06shared\x18\x06 \x01(\bR\x06shared\x12\x10\n" +
+	"\x03mtu\x18\a \x01(\rR\x03mtu\x12-\n" +
+	"\asubnets\x18\b \x03(\v2\x13.holdfast.v1.SubnetR\asubnets\x128\n" +
 	"\x06labels\x18\x0e \x03(\v2 .holdfast.v1.Network.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"I\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"C\n" +
+	"\x06Subnet\x12\x12\n" +
+	"\x04cidr\x18\x01 \x01(\tR\x04cidr\x12%\n" +
+	"\x04dhcp\x18\x02 \x01(\v2\x11.holdfast.v1.DHCPR\x04dhcp\"I\n" +
 	"\bProvider\x12)\n" +
 	"\x10physical_network\x18\x01 \x01(\tR\x0fphysicalNetwork\x12\x12\n" +
 	"\x04vlan\x18\x02 \x01(\rR\x04vlan\"\xa4\x01\n" +
@@ -1531,63 +1608,66 @@ func file_api_holdfast_v1_resources_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_resources_proto_rawDescData
 }
 
-var file_api_holdfast_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_holdfast_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_holdfast_v1_resources_proto_goTypes = []any{
 	(*Hypervisor)(nil),            // 0: holdfast.v1.Hypervisor
 	(*Network)(nil),               // 1: holdfast.v1.Network
-	(*Provider)(nil),              // 2: holdfast.v1.Provider
-	(*DHCP)(nil),                  // 3: holdfast.v1.DHCP
-	(*Port)(nil),                  // 4: holdfast.v1.Port
-	(*AddressPair)(nil),           // 5: holdfast.v1.AddressPair
-	(*FloatingIP)(nil),            // 6: holdfast.v1.FloatingIP
-	(*SecurityGroup)(nil),         // 7: holdfast.v1.SecurityGroup
-	(*SecurityRule)(nil),          // 8: holdfast.v1.SecurityRule
-	(*Router)(nil),                // 9: holdfast.v1.Router
-	(*RouterInterface)(nil),       // 10: holdfast.v1.RouterInterface
-	(*Route)(nil),                 // 11: holdfast.v1.Route
-	(*Resource)(nil),              // 12: holdfast.v1.Resource
-	(*ResourceReference)(nil),     // 13: holdfast.v1.ResourceReference
-	(*Operation)(nil),             // 14: holdfast.v1.Operation
-	(*ApplyRequest)(nil),          // 15: holdfast.v1.ApplyRequest
-	nil,                           // 16: holdfast.v1.Hypervisor.LabelsEntry
-	nil,                           // 17: holdfast.v1.Network.LabelsEntry
-	nil,                           // 18: holdfast.v1.Port.LabelsEntry
-	nil,                           // 19: holdfast.v1.FloatingIP.LabelsEntry
-	nil,                           // 20: holdfast.v1.SecurityGroup.LabelsEntry
-	nil,                           // 21: holdfast.v1.SecurityRule.LabelsEntry
-	nil,                           // 22: holdfast.v1.Router.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(*Subnet)(nil),                // 2: holdfast.v1.Subnet
+	(*Provider)(nil),              // 3: holdfast.v1.Provider
+	(*DHCP)(nil),                  // 4: holdfast.v1.DHCP
+	(*Port)(nil),                  // 5: holdfast.v1.Port
+	(*AddressPair)(nil),           // 6: holdfast.v1.AddressPair
+	(*FloatingIP)(nil),            // 7: holdfast.v1.FloatingIP
+	(*SecurityGroup)(nil),         // 8: holdfast.v1.SecurityGroup
+	(*SecurityRule)(nil),          // 9: holdfast.v1.SecurityRule
+	(*Router)(nil),                // 10: holdfast.v1.Router
+	(*RouterInterface)(nil),       // 11: holdfast.v1.RouterInterface
+	(*Route)(nil),                 // 12: holdfast.v1.Route
+	(*Resource)(nil),              // 13: holdfast.v1.Resource
+	(*ResourceReference)(nil),     // 14: holdfast.v1.ResourceReference
+	(*Operation)(nil),             // 15: holdfast.v1.Operation
+	(*ApplyRequest)(nil),          // 16: holdfast.v1.ApplyRequest
+	nil,                           // 17: holdfast.v1.Hypervisor.LabelsEntry
+	nil,                           // 18: holdfast.v1.Network.LabelsEntry
+	nil,                           // 19: holdfast.v1.Port.LabelsEntry
+	nil,                           // 20: holdfast.v1.FloatingIP.LabelsEntry
+	nil,                           // 21: holdfast.v1.SecurityGroup.LabelsEntry
+	nil,                           // 22: holdfast.v1.SecurityRule.LabelsEntry
+	nil,                           // 23: holdfast.v1.Router.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
 }
 var file_api_holdfast_v1_resources_proto_depIdxs = []int32{
-	16, // 0: holdfast.v1.Hypervisor.labels:type_name -> holdfast.v1.Hypervisor.LabelsEntry
-	3,  // 1: holdfast.v1.Network.dhcp:type_name -> holdfast.v1.DHCP
-	2,  // 2: holdfast.v1.Network.provider:type_name -> holdfast.v1.Provider
-	17, // 3: holdfast.v1.Network.labels:type_name -> holdfast.v1.Network.LabelsEntry
-	11, // 4: holdfast.v1.DHCP.routes:type_name -> holdfast.v1.Route
-	5,  // 5: holdfast.v1.Port.allowed_address_pairs:type_name -> holdfast.v1.AddressPair
-	18, // 6: holdfast.v1.Port.labels:type_name -> holdfast.v1.Port.LabelsEntry
-	19, // 7: holdfast.v1.FloatingIP.labels:type_name -> holdfast.v1.FloatingIP.LabelsEntry
-	20, // 8: holdfast.v1.SecurityGroup.labels:type_name -> holdfast.v1.SecurityGroup.LabelsEntry
-	21, // 9: holdfast.v1.SecurityRule.labels:type_name -> holdfast.v1.SecurityRule.LabelsEntry
-	10, // 10: holdfast.v1.Router.interfaces:type_name -> holdfast.v1.RouterInterface
-	11, // 11: holdfast.v1.Router.routes:type_name -> holdfast.v1.Route
-	22, // 12: holdfast.v1.Router.labels:type_name -> holdfast.v1.Router.LabelsEntry
-	0,  // 13: holdfast.v1.Resource.hypervisor:type_name -> holdfast.v1.Hypervisor
-	1,  // 14: holdfast.v1.Resource.network:type_name -> holdfast.v1.Network
-	4,  // 15: holdfast.v1.Resource.port:type_name -> holdfast.v1.Port
-	7,  // 16: holdfast.v1.Resource.security_group:type_name -> holdfast.v1.SecurityGroup
-	8,  // 17: holdfast.v1.Resource.security_rule:type_name -> holdfast.v1.SecurityRule
-	9,  // 18: holdfast.v1.Resource.router:type_name -> holdfast.v1.Router
-	6,  // 19: holdfast.v1.Resource.floating_ip:type_name -> holdfast.v1.FloatingIP
-	12, // 20: holdfast.v1.Operation.put:type_name -> holdfast.v1.Resource
-	13, // 21: holdfast.v1.Operation.delete:type_name -> holdfast.v1.ResourceReference
-	14, // 22: holdfast.v1.ApplyRequest.operations:type_name -> holdfast.v1.Operation
-	23, // 23: holdfast.v1.ApplyRequest.issued_at:type_name -> google.protobuf.Timestamp
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 0: holdfast.v1.Hypervisor.labels:type_name -> holdfast.v1.Hypervisor.LabelsEntry
+	4,  // 1: holdfast.v1.Network.dhcp:type_name -> holdfast.v1.DHCP
+	3,  // 2: holdfast.v1.Network.provider:type_name -> holdfast.v1.Provider
+	2,  // 3: holdfast.v1.Network.subnets:type_name -> holdfast.v1.Subnet
+	18, // 4: holdfast.v1.Network.labels:type_name -> holdfast.v1.Network.LabelsEntry
+	4,  // 5: holdfast.v1.Subnet.dhcp:type_name -> holdfast.v1.DHCP
+	12, // 6: holdfast.v1.DHCP.routes:type_name -> holdfast.v1.Route
+	6,  // 7: holdfast.v1.Port.allowed_address_pairs:type_name -> holdfast.v1.AddressPair
+	19, // 8: holdfast.v1.Port.labels:type_name -> holdfast.v1.Port.LabelsEntry
+	20, // 9: holdfast.v1.FloatingIP.labels:type_name -> holdfast.v1.FloatingIP.LabelsEntry
+	21, // 10: holdfast.v1.SecurityGroup.labels:type_name -> holdfast.v1.SecurityGroup.LabelsEntry
+	22, // 11: holdfast.v1.SecurityRule.labels:type_name -> holdfast.v1.SecurityRule.LabelsEntry
+	11, // 12: holdfast.v1.Router.interfaces:type_name -> holdfast.v1.RouterInterface
+	12, // 13: holdfast.v1.Router.routes:type_name -> holdfast.v1.Route
+	23, // 14: holdfast.v1.Router.labels:type_name -> holdfast.v1.Router.LabelsEntry
+	0,  // 15: holdfast.v1.Resource.hypervisor:type_name -> holdfast.v1.Hypervisor
+	1,  // 16: holdfast.v1.Resource.network:type_name -> holdfast.v1.Network
+	5,  // 17: holdfast.v1.Resource.port:type_name -> holdfast.v1.Port
+	8,  // 18: holdfast.v1.Resource.security_group:type_name -> holdfast.v1.SecurityGroup
+	9,  // 19: holdfast.v1.Resource.security_rule:type_name -> holdfast.v1.SecurityRule
+	10, // 20: holdfast.v1.Resource.router:type_name -> holdfast.v1.Router
+	7,  // 21: holdfast.v1.Resource.floating_ip:type_name -> holdfast.v1.FloatingIP
+	13, // 22: holdfast.v1.Operation.put:type_name -> holdfast.v1.Resource
+	14, // 23: holdfast.v1.Operation.delete:type_name -> holdfast.v1.ResourceReference
+	15, // 24: holdfast.v1.ApplyRequest.operations:type_name -> holdfast.v1.Operation
+	24, // 25: holdfast.v1.ApplyRequest.issued_at:type_name -> google.protobuf.Timestamp
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_resources_proto_init() }
@@ -1595,8 +1675,8 @@ func file_api_holdfast_v1_resources_proto_init() {
 	if File_api_holdfast_v1_resources_proto != nil {
 		return
 	}
-	file_api_holdfast_v1_resources_proto_msgTypes[8].OneofWrappers = []any{}
-	file_api_holdfast_v1_resources_proto_msgTypes[12].OneofWrappers = []any{
+	file_api_holdfast_v1_resources_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_holdfast_v1_resources_proto_msgTypes[13].OneofWrappers = []any{
 		(*Resource_Hypervisor)(nil),
 		(*Resource_Network)(nil),
 		(*Resource_Port)(nil),
@@ -1605,7 +1685,7 @@ func file_api_holdfast_v1_resources_proto_init() {
 		(*Resource_Router)(nil),
 		(*Resource_FloatingIp)(nil),
 	}
-	file_api_holdfast_v1_resources_proto_msgTypes[14].OneofWrappers = []any{
+	file_api_holdfast_v1_resources_proto_msgTypes[15].OneofWrappers = []any{
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
 	}
@@ -1615,7 +1695,7 @@ func file_api_holdfast_v1_resources_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_resources_proto_rawDesc), len(file_api_holdfast_v1_resources_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

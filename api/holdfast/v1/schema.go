@@ -10,7 +10,7 @@ const (
 	// BaseSchemaVersion is the schema version of the clients that know only the fields of the first release.
 	BaseSchemaVersion uint32 = 2
 	// SchemaVersion is the last feature version that has added a field to Resource or a message in it.
-	SchemaVersion uint32 = 3
+	SchemaVersion uint32 = 5
 )
 
 // fieldSchemaVersions has the fields of Resource and of each kind that are later than BaseSchemaVersion.
@@ -20,6 +20,8 @@ var fieldSchemaVersions = map[protoreflect.FullName]uint32{
 	"holdfast.v1.Network.dhcp":                3,
 	"holdfast.v1.Network.provider":            3,
 	"holdfast.v1.Network.shared":              3,
+	"holdfast.v1.Network.mtu":                 5,
+	"holdfast.v1.Network.subnets":             5,
 	"holdfast.v1.Network.labels":              3,
 	"holdfast.v1.Port.allowed_address_pairs":  3,
 	"holdfast.v1.Port.port_security_disabled": 3,

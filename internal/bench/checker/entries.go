@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -34,7 +35,13 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 	}
 	switch resource := resource.(type) {
 	case *intent.Network:
-		emitServiceEntries(resource, featureVersion, emit)
+		isService := id.Kind() == entry.PartitionServices
+		if isService {
+			emitServiceEntries(resource, featureVersion, emit)
+		}
+		if featureVersion >= intent.FeatureVersion5 && isService == (resource.Provider != nil) {
+			emitMTUEntry(resource, emit)
+		}
 	case *intent.SecurityGroup:
 		emit(entry.Conjunction{Tenant: resource.Tenant, GroupIndex: resource.Index}.Encode())
 	case *intent.SecurityRule:
@@ -47,12 +54,52 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 	return flows
 }
 
+// listCIDROptions returns the DHCP options of each CIDR that has any. Without subnets it has the network's, for 0.0.0.0/0.
+func listCIDROptions(network *intent.Network) map[entry.Prefix]*intent.DHCP {
+	options := map[entry.Prefix]*intent.DHCP{{}: network.DHCP}
+	if len(network.Subnets) > 0 {
+		clear(options)
+		for _, cidr := range network.CIDRs {
+			options[cidr] = network.DHCP
+		}
+	}
+	for _, subnet := range network.Subnets {
+		options[subnet.CIDR] = subnet.DHCP
+	}
+	maps.DeleteFunc(options, func(_ entry.Prefix, dhcp *intent.DHCP) bool { return dhcp == nil })
+	return options
+}
+
+// emitMTUEntry emits the network's own MTU, or else the largest that DHCP offers if it offers one to every port.
+func emitMTUEntry(network *intent.Network, emit func(entry.Entry)) {
+	var offered []uint16
+	for _, dhcp := range listCIDROptions(network) {
+		if dhcp.MTU != 0 || network.Provider == nil {
+			offered = append(offered, cmp.Or(dhcp.MTU, 1450))
+		}
+	}
+	mtu := network.MTU
+	if mtu == 0 && len(offered) > 0 && (len(network.Subnets) == 0 || len(offered) == len(network.CIDRs)) {
+		mtu = slices.Max(offered)
+	}
+	if mtu != 0 {
+		emit(entry.NetworkMTU{MTU: mtu, IsProvider: network.Provider != nil}.Encode())
+	}
+}
+
 // emitServiceEntries omits the entries that have no flows.
 func emitServiceEntries(network *intent.Network, featureVersion uint32, emit func(entry.Entry)) {
-	if network.DHCP != nil {
+	options := listCIDROptions(network)
+	if len(options) > 0 {
 		emit(entry.DHCPServer{}.Encode())
-		if featureVersion >= intent.FeatureVersion5 {
-			emit(entry.DHCPServerIP{IP: cmp.Or(network.DHCP.Gateway, entry.FallbackServerIP)}.Encode())
+	}
+	serverIPs := map[entry.IP]bool{}
+	for _, dhcp := range options {
+		serverIPs[cmp.Or(dhcp.Gateway, entry.FallbackServerIP)] = true
+	}
+	if featureVersion >= intent.FeatureVersion5 {
+		for ip := range serverIPs {
+			emit(entry.DHCPServerIP{IP: ip}.Encode())
 		}
 	}
 	if network.Provider == nil {
@@ -64,12 +111,19 @@ func emitServiceEntries(network *intent.Network, featureVersion uint32, emit fun
 	for _, cidr := range network.CIDRs {
 		emit(entry.GuestRoute{Destination: cidr, IsProvider: true}.Encode())
 	}
-	dhcp := cmp.Or(network.DHCP, &intent.DHCP{})
-	if dhcp.Gateway != 0 {
-		emit(entry.GuestRoute{NextHop: dhcp.Gateway, IsProvider: true}.Encode())
-	}
-	for _, route := range dhcp.Routes {
-		emit(entry.GuestRoute{Destination: route.Destination, NextHop: route.NextHop, IsProvider: true}.Encode())
+	for subnet, dhcp := range options {
+		routes := slices.Clone(dhcp.Routes)
+		if dhcp.Gateway != 0 {
+			routes = append(routes, entry.GuestRoute{NextHop: dhcp.Gateway})
+		}
+		for _, route := range routes {
+			route.IsProvider = true
+			if len(network.Subnets) > 0 {
+				emit(entry.SubnetRoute{Subnet: subnet, GuestRoute: route}.Encode())
+			} else {
+				emit(route.Encode())
+			}
+		}
 	}
 }
 

@@ -93,8 +93,8 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 	}
 	switch resource := event.resource.(type) {
 	case *intent.Network:
-		if resource.HasServices() {
-			countReference(m.getPartition(entry.PartitionNetwork, resource.Number), touch(entry.PartitionServices, resource.Number))
+		if network := touch(entry.PartitionNetwork, resource.Number); resource.HasServices() {
+			countReference(network, touch(entry.PartitionServices, resource.Number))
 		}
 	case *intent.SecurityGroup:
 		touch(entry.PartitionSources, resource.Number)

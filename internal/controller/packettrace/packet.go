@@ -74,15 +74,15 @@ func resolveAddress(snapshot *intent.Snapshot, field, text string) (entry.IP, er
 	return entry.NewIP(address), nil
 }
 
-// chooseNextHop returns the address that a guest in network would resolve with ARP. The longest
+// chooseNextHop returns the address that a guest with sourceIP in network would resolve with ARP. The longest
 // of the network's CIDRs and DHCP routes that contains destination decides, and else it is the router's.
-func chooseNextHop(snapshot *intent.Snapshot, network *intent.Network, destination entry.IP) (nextHop entry.IP, found bool) {
+func chooseNextHop(snapshot *intent.Snapshot, network *intent.Network, sourceIP, destination entry.IP) (nextHop entry.IP, found bool) {
 	var routes []entry.GuestRoute
 	for _, cidr := range network.CIDRs {
 		routes = append(routes, entry.GuestRoute{Destination: cidr, NextHop: destination})
 	}
-	if network.DHCP != nil {
-		routes = append(routes, network.DHCP.ListRoutes()...)
+	if dhcp := network.FindDHCP(sourceIP); dhcp != nil {
+		routes = append(routes, dhcp.ListRoutes()...)
 	}
 	routes = slices.DeleteFunc(routes, func(route entry.GuestRoute) bool { return !route.Destination.Contains(destination) })
 	if len(routes) > 0 {
@@ -106,4 +106,12 @@ func findNeighborMAC(snapshot *intent.Snapshot, network uint32, ip entry.IP) (ma
 		}
 	}
 	return 0, false
+}
+
+// getFirstIP returns the address by which DHCP selects the options of port, or 0.
+func getFirstIP(port *intent.Port) entry.IP {
+	if len(port.IPs) == 0 {
+		return 0
+	}
+	return port.IPs[0]
 }

@@ -123,7 +123,7 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 		nextHop := lastHop.nextHop
 		if response.ProviderNetwork == source.Network {
 			network := snapshot.FindResource(intent.KindNetwork, snapshot.GetID(intent.KindNetwork, source.Network)).(*intent.Network)
-			nextHop, _ = chooseNextHop(snapshot, network, packet.DestinationIP)
+			nextHop, _ = chooseNextHop(snapshot, network, getFirstIP(source), packet.DestinationIP)
 		}
 		if reason := explainForeignNextHop(snapshot, response.ProviderNetwork, last.Packet.SourceIP, nextHop); reason != "" {
 			response.Verdict, response.Reason = "unknown", reason
@@ -138,7 +138,7 @@ func resolveFirstHop(snapshot *intent.Snapshot, source *intent.Port, destination
 		return 0, fmt.Sprintf("Port %s is not bound to a hypervisor.", source.ID)
 	}
 	network := snapshot.FindResource(intent.KindNetwork, snapshot.GetID(intent.KindNetwork, source.Network)).(*intent.Network)
-	nextHop, found := chooseNextHop(snapshot, network, destination)
+	nextHop, found := chooseNextHop(snapshot, network, getFirstIP(source), destination)
 	if !found && network.Provider != nil {
 		return externalMAC, ""
 	}

@@ -137,5 +137,5 @@ func TestTransactionsHaveOnlyGatedFields(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, 93, fieldCount)
+	require.Equal(t, 97, fieldCount)
 }

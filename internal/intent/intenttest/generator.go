@@ -43,7 +43,7 @@ func ListHypervisors() []string {
 // addresses, so that collisions and shared entries are frequent. About half of
 // the transactions are valid.
 type Generator struct {
-	random *rand.Rand
+	random, subnetRandom *rand.Rand
 	// state has all generated transactions applied, and snapshot is its latest version.
 	state    *intent.State
 	snapshot *intent.Snapshot
@@ -61,7 +61,7 @@ func NewGenerator(seed uint64) *Generator {
 
 // NewGeneratorAt is NewGenerator for a history that uses only the fields of featureVersion.
 func NewGeneratorAt(seed uint64, featureVersion uint32) *Generator {
-	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), state: intent.NewStateAt(max(featureVersion, intent.FeatureVersion2))}
+	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), subnetRandom: rand.New(rand.NewPCG(seed, 1)), state: intent.NewStateAt(max(featureVersion, intent.FeatureVersion2))}
 }
 
 // RaiseFeatureVersion lets the later transactions use the fields of featureVersion, and returns the command that precedes them.

@@ -1,6 +1,8 @@
 package intenttest
 
 import (
+	"slices"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
@@ -26,16 +28,32 @@ func (g *Generator) addNetworkServices(network *holdfastv1.Network) {
 		network.Provider = nil
 	}
 	network.Shared = g.drawChance(25) || network.Shared && g.drawChance(80)
-	network.Dhcp = nil
+	network.Dhcp, network.Mtu, network.Subnets = nil, 0, nil
 	if len(network.Cidrs) > 0 && g.drawChance(35) {
-		network.Dhcp = &holdfastv1.DHCP{
-			Gateway: drawElement(g, "", g.drawIP(network)), DnsServers: []string{"192.0.2.53", "192.0.2.54"}[:g.random.IntN(3)],
-			Mtu: drawElement[uint32](g, 0, 1400), LeaseSeconds: drawElement[uint32](g, 0, 600),
-		}
-		if g.drawChance(30) {
-			network.Dhcp.Routes = []*holdfastv1.Route{{Destination: "198.51.100.0/24", NextHop: g.drawIP(network)}}
+		network.Dhcp = g.generateDHCP(network)
+	}
+	// Another source of randomness leaves the rest of each history as it is at earlier feature versions.
+	subnets := &Generator{random: g.subnetRandom}
+	if g.snapshot.GetFeatureVersion() < intent.FeatureVersion5 {
+		return
+	}
+	network.Mtu = drawElement[uint32](subnets, 0, 0, 1400, 9000)
+	for _, cidr := range slices.Compact(slices.Clone(network.Cidrs)) {
+		if subnets.drawChance(25) {
+			network.Subnets = append(network.Subnets, &holdfastv1.Subnet{Cidr: cidr, Dhcp: drawElement(subnets, nil, subnets.generateDHCP(network), &holdfastv1.DHCP{Mtu: 1300})})
 		}
 	}
+}
+
+func (g *Generator) generateDHCP(network *holdfastv1.Network) *holdfastv1.DHCP {
+	dhcp := &holdfastv1.DHCP{
+		Gateway: drawElement(g, "", g.drawIP(network)), DnsServers: []string{"192.0.2.53", "192.0.2.54"}[:g.random.IntN(3)],
+		Mtu: drawElement[uint32](g, 0, 1400), LeaseSeconds: drawElement[uint32](g, 0, 600),
+	}
+	if g.drawChance(30) {
+		dhcp.Routes = []*holdfastv1.Route{{Destination: "198.51.100.0/24", NextHop: g.drawIP(network)}}
+	}
+	return dhcp
 }
 
 func (g *Generator) addPortServices(port *holdfastv1.Port, network *holdfastv1.Network) {

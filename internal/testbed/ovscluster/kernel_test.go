@@ -16,6 +16,7 @@ func TestKernelDatapath(t *testing.T) {
 		"LiveMigration":                       testLiveMigration,
 		"MoveWithoutATarget":                  testConnectionsKeepTheirDirectionInAMoveWithoutATarget,
 		"GuestsBoot":                          testGuestsBoot,
+		"RoutedPacketsRespectTheMTU":          testRoutedPacketsRespectTheMTU,
 		"LargeDatagram":                       testLargeDatagramKeepsThePacketConnection,
 		"FloatingIPKeepsFragments":            testFloatingIPKeepsFragments,
 		"YoungConnectionsMigrate":             testYoungConnectionsMigrate,

@@ -42,26 +42,40 @@ type lease struct {
 
 func (l *lease) getServerIP() entry.IP { return cmp.Or(l.gateway, flow.FallbackServerIP) }
 
-// findLease returns nil unless port has an IP in a network with DHCP.
+func (l *lease) addRoute(route entry.GuestRoute) {
+	if route.NextHop == 0 {
+		l.cidrs = append(l.cidrs, route)
+		return
+	}
+	l.routes = append(l.routes, route)
+	if route.Destination.Length == 0 {
+		l.gateway = route.NextHop
+	}
+}
+
+// findLease returns nil unless the first IP of port is in a CIDR with DHCP.
 func (r *Responder) findLease(port *localPort) *lease {
 	if len(port.ips) == 0 {
 		return nil
 	}
 	found, dnsServers := &lease{ip: port.ips[0]}, map[uint8]entry.IP{}
 	r.readPartition(entry.PartitionServices, port.network, func(record entry.Record) {
-		switch route := record.GuestRoute(); {
-		case record.Kind() == entry.KindDHCPServer:
-			found.DHCPServer = record.DHCPServer()
-		case record.Kind() == entry.KindDNSServer:
-			dnsServers[record.DNSServer().Index] = record.DNSServer().IP
-		case record.Kind() != entry.KindGuestRoute:
-		case route.NextHop != 0:
-			found.routes = append(found.routes, route)
-			if route.Destination.Length == 0 {
-				found.gateway = route.NextHop
+		if subnet, isOfSubnet := record.GetSubnet(); isOfSubnet && !subnet.Contains(found.ip) {
+			return
+		}
+		switch record.Kind() {
+		case entry.KindDHCPServer, entry.KindSubnetDHCPServer:
+			if server := record.DHCPServer(); server.LeaseSeconds != 0 {
+				found.DHCPServer = server
 			}
-		default:
-			found.cidrs = append(found.cidrs, route)
+		case entry.KindDNSServer:
+			dnsServers[record.DNSServer().Index] = record.DNSServer().IP
+		case entry.KindSubnetDNSServer:
+			dnsServers[record.SubnetDNSServer().Index] = record.SubnetDNSServer().IP
+		case entry.KindGuestRoute:
+			found.addRoute(record.GuestRoute())
+		case entry.KindSubnetRoute:
+			found.addRoute(record.SubnetRoute().GuestRoute)
 		}
 	})
 	if found.LeaseSeconds == 0 {

@@ -21,52 +21,46 @@ func mayCauseError(header *layers.IPv4) bool {
 	return !isError && header.FragOffset == 0 && isUnicast(decodeIP(header.SrcIP)) && isUnicast(decodeIP(header.DstIP))
 }
 
-// reportTimeExceeded answers from the router's address that has the longest common prefix with the sender's.
+// reportTimeExceeded answers from an address of the router.
 func (r *Responder) reportTimeExceeded(packet *Packet) error {
 	ethernet, header := decodeLayer[*layers.Ethernet](packet.Frame), decodeLayer[*layers.IPv4](packet.Frame)
 	if header == nil || !mayCauseError(header) {
 		return nil
 	}
 	routerMAC, senderIP := entry.NewMAC(ethernet.DstMAC), decodeIP(header.SrcIP)
-	var routerIP entry.IP
-	network := r.readNetworkView(packet.getNetwork())
-	for _, ip := range network.routerIPs {
-		if network.assigned[ip].MAC == routerMAC && (routerIP == 0 || ip^senderIP < routerIP^senderIP) {
-			routerIP = ip
-		}
-	}
-	if routerIP == 0 {
+	router := r.readNetworkView(packet.getNetwork()).findRouter(senderIP)
+	if router.IP == 0 || router.MAC != routerMAC {
 		return nil
 	}
 	quoted := ethernet.Payload[:min(len(ethernet.Payload), int(header.Length), maxQuotedLength)]
 	return r.sendToPort(packet.getSlot(), encodeFrame(routerMAC, entry.NewMAC(ethernet.SrcMAC), layers.EthernetTypeIPv4,
-		newIPHeader(routerIP, senderIP, layers.IPProtocolICMPv4),
+		newIPHeader(router.IP, senderIP, layers.IPProtocolICMPv4),
 		&layers.ICMPv4{TypeCode: layers.CreateICMPv4TypeCode(flow.ICMPTimeExceeded, layers.ICMPv4CodeTTLExceeded)}, gopacket.Payload(quoted)))
 }
 
 // translateError completes the translation of an ICMP error (RFC 5508, section 4.2): the quoted
 // packet had the opposite direction, so it gets the address that the outer header already has.
 func (r *Responder) translateError(packet *Packet, isOutbound bool) error {
-	const quoteOffset, minHeaderLength, sourceOffset, destinationOffset = 8, 20, 12, 16
+	const quoteOffset = 8
 	header := decodeLayer[*layers.IPv4](packet.Frame)
-	if header == nil || len(header.Payload) < quoteOffset+minHeaderLength || computeChecksum(header.Payload) != 0 {
+	if header == nil || len(header.Payload) < quoteOffset+minIPHeaderLength || computeChecksum(header.Payload) != 0 {
 		return nil
 	}
 	// The layers refer to the frame's own bytes.
 	message := header.Payload
 	quoted := message[quoteOffset:]
 	quotedLength := 4 * int(quoted[0]&15)
-	if quotedLength < minHeaderLength || quotedLength > len(quoted) {
+	if quotedLength < minIPHeaderLength || quotedLength > len(quoted) {
 		return nil
 	}
 	next := flow.TableOutbound
 	if isOutbound {
-		copy(quoted[destinationOffset:], header.SrcIP)
+		copy(quoted[ipDestinationOffset:], header.SrcIP)
 	} else {
-		copy(quoted[sourceOffset:], header.DstIP)
+		copy(quoted[ipSourceOffset:], header.DstIP)
 		packet.Fields[flow.RegisterNeighborIP], next = uint64(decodeIP(header.DstIP)), flow.TableNeighbors
 	}
-	setChecksum(quoted[:quotedLength], 10)
+	setChecksum(quoted[:quotedLength], ipChecksumOffset)
 	setChecksum(message, 2)
 	return r.resumePacket(packet, next)
 }

@@ -71,6 +71,16 @@ func (n *networkView) addEntry(added entry.Entry) {
 	}
 }
 
+// findRouter returns the router's address that has the longest common prefix with ip, or the zero value.
+func (n *networkView) findRouter(ip entry.IP) (router entry.Neighbor) {
+	for _, routerIP := range n.routerIPs {
+		if router.IP == 0 || routerIP^ip < router.IP^ip {
+			router = n.assigned[routerIP]
+		}
+	}
+	return router
+}
+
 // getFixedHolder returns the MAC of the router, the floating IP or the bound port that has ip, or 0. No announcement takes ip from those.
 func (n *networkView) getFixedHolder(ip entry.IP) entry.MAC {
 	if n.floatingIPs[ip] {

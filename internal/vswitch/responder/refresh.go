@@ -18,14 +18,17 @@ const (
 	maxUnusedQuestions = 3
 )
 
-// guestRoutes has a network's CIDRs, without a next hop, and its DHCP routes.
+// guestRoutes has a network's CIDRs, without a next hop, and the DHCP routes of all of them.
 type guestRoutes []entry.GuestRoute
 
 func (r *Responder) readGuestRoutes(network uint32) guestRoutes {
 	return readCached(r, entry.NewPartitionID(entry.PartitionServices, network), func() (routes guestRoutes) {
 		r.readPartition(entry.PartitionServices, network, func(record entry.Record) {
-			if record.Kind() == entry.KindGuestRoute {
+			switch record.Kind() {
+			case entry.KindGuestRoute:
 				routes = append(routes, record.GuestRoute())
+			case entry.KindSubnetRoute:
+				routes = append(routes, record.SubnetRoute().GuestRoute)
 			}
 		})
 		return routes

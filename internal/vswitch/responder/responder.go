@@ -116,6 +116,8 @@ func (r *Responder) HandlePacket(packet Packet) error {
 		return r.answerDHCP(&packet)
 	case flow.RequestTimeExceeded:
 		return r.reportTimeExceeded(&packet)
+	case flow.RequestOversized:
+		return r.handleOversized(&packet)
 	case flow.RequestResolve:
 		return r.resolveNextHop(&packet)
 	case flow.RequestPortARP:

@@ -30,6 +30,14 @@ func NewConvertedSampleTable() []flow.Flow {
 			flow.NewIPv6Route(1<<32-1, entry.IPv6Route{Destination: host, Network: entry.MaxNetwork, NextHop: ip}),
 			flow.NewIPv6Route(1, entry.IPv6Route{Destination: entry.IPv6Prefix{IP: entry.IPv6{High: ip.High}, Length: 65}, Connected: true, Network: 1}))
 	}
+	subnet := entry.Prefix{IP: 0xc6336400, Length: 24}
+	for index, declared := range []interface{ Encode() entry.Entry }{
+		entry.NetworkMTU{MTU: 1450}, entry.NetworkMTU{MTU: 65535, IsProvider: true},
+		entry.SubnetRoute{Subnet: subnet, GuestRoute: entry.GuestRoute{NextHop: 1, IsProvider: true}},
+		entry.SubnetRoute{Subnet: subnet, GuestRoute: entry.GuestRoute{Destination: subnet, NextHop: 1, IsProvider: true}},
+	} {
+		flows = flow.AppendDeclared(flows, entry.Record{Partition: entry.NewPartitionID(entry.PartitionServices, entry.MaxNetwork-uint32(index)), Entry: declared.Encode()})
+	}
 	return append(flows, flow.NewIPv6Route(1, entry.IPv6Route{Network: 1, NextHop: entry.IPv6{High: 0xfe80 << 48, Low: 1}}))
 }
 
