@@ -40,3 +40,7 @@ def delete_rows(connection: Connection, sequences: Collection[int]) -> None:
 
 def count_rows(connection: Connection, queue: str) -> int:
     return int(connection.execute(sa.select(sa.func.count()).where(changes.c.queue == queue)).scalar_one())
+
+
+def find_last_sequence(connection: Connection) -> int:
+    return int(connection.execute(sa.select(sa.func.max(changes.c.sequence))).scalar() or 0)

@@ -1,6 +1,7 @@
 """The command holdfast-neutron."""
 
 import sys
+import time
 from collections.abc import Sequence
 from typing import Any
 
@@ -9,7 +10,7 @@ from oslo_db import exception as db_exception
 from oslo_db import options as db_options
 from sqlalchemy import exc as sqlalchemy_exceptions
 
-from holdfast_neutron import change_queue, comparison, config, rejections, synchronizer, tables
+from holdfast_neutron import change_queue, comparison, config, lease, rejections, synchronizer, tables
 from holdfast_neutron.client import RejectedError, UnavailableError
 from holdfast_neutron.deployment import Deployment, open_deployment
 from holdfast_neutron.difference import Difference
@@ -17,6 +18,7 @@ from holdfast_neutron.difference import Difference
 EXIT_SUCCESS, EXIT_DIFFERENT, EXIT_FAILURE = 0, 1, 2
 # A confirmation reads each resource by itself. More differences than this are not from changes in progress.
 MAX_CONFIRMED_DIFFERENCES = 2000
+POLL_INTERVAL_SECONDS = 0.2
 
 
 def print_differences(differences: Sequence[Difference], suffix: str) -> None:
@@ -44,9 +46,27 @@ def run_repair(deployment: Deployment) -> int:
     differences = list(comparison.find_differences(deployment))
     print_differences(differences, "to repair")
     comparison.queue_repairs(deployment, [difference.key for difference in differences])
-    while synchronizer.synchronize_batch(deployment):
-        pass
+    drain_queue(deployment)
     return print_rejections(deployment)
+
+
+def drain_queue(deployment: Deployment) -> None:
+    """Waits until the changes that are queued now are written. It writes them itself if no worker runs."""
+    with deployment.engine.begin() as connection:
+        last_sequence = change_queue.find_last_sequence(connection)
+    intent_lease = lease.Lease(deployment.engine, tables.INTENT_LEASE)
+    try:
+        while True:
+            with deployment.engine.begin() as connection:
+                if all(sequence > last_sequence for sequence in change_queue.read_keys(connection, change_queue.INTENT, 1)):
+                    return
+            intent_lease.renew_or_acquire()
+            if intent_lease.is_held:
+                synchronizer.synchronize_batch(deployment)
+            else:
+                time.sleep(POLL_INTERVAL_SECONDS)
+    finally:
+        intent_lease.release()
 
 
 def print_rejections(deployment: Deployment) -> int:

@@ -41,15 +41,14 @@ class Client:
         self._pools = [urllib3.connection_from_url(url, **options) for url in endpoints]
         self._current_index = 0
 
-    def get_resource(self, kind: str, resource_id: str, *, include_status: bool = False) -> JSON:
-        """Returns the GetResponse, or {} if the resource does not exist."""
-        request = {"kind": kind, "id": resource_id, "include_status": include_status}
+    def get_resource(self, kind: str, resource_id: str) -> JSON | None:
+        """Returns the Resource message, or None if there is none."""
         try:
-            return self._read("IntentService/Get", request, GET_TIMEOUT_SECONDS)
+            return dict(self._read("IntentService/Get", {"kind": kind, "id": resource_id}, GET_TIMEOUT_SECONDS)["resource"])
         except RejectedError as error:
             if error.code != "not_found":
                 raise
-            return {}
+            return None
 
     def list_pages(self, kind: str, labels: dict[str, str] | None = None) -> Iterator[JSON]:
         request: JSON = {"kind": kind, "page_size": PAGE_SIZE} | ({"labels": labels} if labels else {})
@@ -80,9 +79,6 @@ class Client:
                     if "error" in message:
                         raise self._leave_controller(index, message["error"])
                     yield message.get("statuses", [])
-                    if self._current_index != index:
-                        # Another controller's Get can return an older status, whose change this stream has already sent.
-                        raise UnavailableError("the other calls have moved to another controller")
         except (urllib3.exceptions.HTTPError, json.JSONDecodeError) as error:
             raise self._leave_controller(index, error) from error
         raise self._leave_controller(index, "the stream ended")

@@ -25,10 +25,7 @@ class Deployment:
 
     def fetch_differences(self, keys: Collection[Key], records: Mapping[Key, Any]) -> list[Difference]:
         """Compares records, which lacks the keys that Neutron has deleted, with Holdfast's current resources."""
-        differences = (
-            find_difference(key, records.get(key), self.client.get_resource(*key).get("resource"), self.owner_labels)
-            for key in keys
-        )
+        differences = (find_difference(key, records.get(key), self.client.get_resource(*key), self.owner_labels) for key in keys)
         return [difference for difference in differences if difference]
 
 

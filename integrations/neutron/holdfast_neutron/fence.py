@@ -25,9 +25,8 @@ class Fence:
         self._group = {"id": f"neutron-{deployment.id}-fence", "tenant": "neutron"}
         with deployment.engine.begin() as connection:
             recorded_version = int(tables.get_variable(connection, tables.FENCE_VERSION))
-        self._version = int(
-            self._client.get_resource(kinds.SECURITY_GROUP, self._group["id"]).get("resource", {}).get("version", 0)
-        )
+        resource = self._client.get_resource(kinds.SECURITY_GROUP, self._group["id"])
+        self._version = int(resource["version"]) if resource else 0
         if self._version < recorded_version:
             LOG.warning("Holdfast has lost writes: the fence has version %d, expected %d", self._version, recorded_version)
             with deployment.engine.begin() as connection:

@@ -1,5 +1,7 @@
 """Decides the status of Neutron's resources, without I/O."""
 
+from typing import NamedTuple
+
 from neutron_lib import constants
 from neutron_lib.api.definitions import portbindings
 
@@ -11,14 +13,22 @@ DOWN: str = constants.DOWN
 ERROR: str = constants.ERROR
 
 
-def convert_port_state(status: JSON) -> str | None:
-    """Converts Holdfast's PortStatus. None means that the switch has not reported, and may still forward.
+class PortReport(NamedTuple):
+    """Whether one version of a Holdfast port forwards."""
+
+    status: str
+    port_version: int
+
+
+def convert_port_status(holdfast_status: JSON) -> PortReport | None:
+    """None means that the switch has not reported, and may still forward.
 
     Neutron sets a port DOWN when migrating_to is set, and sends Nova the plugged event when it
     becomes ACTIVE again. During a migration the status therefore follows the target.
     """
-    state = status.get("target_state" if status.get("migration_target") else "state")
-    return {"active": ACTIVE, "down": DOWN, "unbound": DOWN}.get(state or "")
+    state = holdfast_status["target_state" if holdfast_status.get("migration_target") else "state"]
+    status = {"active": ACTIVE, "down": DOWN, "unbound": DOWN}.get(state)
+    return PortReport(status, int(holdfast_status["port_version"])) if status else None
 
 
 def can_forward(port: records.Port) -> bool:
@@ -31,16 +41,14 @@ def is_bound_by_other_driver(port: records.Port) -> bool:
     return bool(port.binding.vnic_type != portbindings.VNIC_NORMAL)
 
 
-def decide_port_status(port: records.Port, holdfast_status: JSON | None, *, is_rejected: bool) -> str:
-    """holdfast_status is None unless Holdfast has the port as Neutron has it."""
+def decide_port_status(port: records.Port, reported_status: str | None, *, is_rejected: bool) -> str:
+    """reported_status is None unless a switch has reported on the port as Neutron has it now."""
     if is_rejected:
         return ERROR
     # Neutron sends Nova no event for a change from ERROR to ACTIVE.
     if port.status == ERROR or not can_forward(port):
         return DOWN
-    if holdfast_status is None or holdfast_status.get("migration_target", "") != port.binding.migrating_to:
-        return port.status
-    return convert_port_state(holdfast_status) or port.status
+    return reported_status or port.status
 
 
 def decide_interface_status(router: records.Router, interface: records.RouterInterface, *, is_written: bool) -> str:

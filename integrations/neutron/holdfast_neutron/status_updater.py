@@ -1,6 +1,7 @@
 """Brings the status of the queued resources up to date."""
 
 import threading
+from collections.abc import Mapping
 from typing import Any
 
 from neutron.db import models_v2
@@ -33,8 +34,8 @@ class BindingChangedError(Exception):
 
 
 class StatusUpdater:
-    def __init__(self, deployment: Deployment) -> None:
-        self._deployment = deployment
+    def __init__(self, deployment: Deployment, reports: Mapping[str, status_rules.PortReport]) -> None:
+        self._deployment, self._reports = deployment, reports
         # Its attribute port is the record whose status this thread is writing.
         self._update_in_progress = threading.local()
         db_api.sqla_listen(models_v2.Port, "before_update", self._check_binding)
@@ -86,17 +87,21 @@ class StatusUpdater:
     def _update_port(self, key: Key, port: records.Port, *, is_rejected: bool) -> None:
         if port.device_owner in translation.ROUTING_DEVICE_OWNERS or status_rules.is_bound_by_other_driver(port):
             return
-        holdfast_status = None
-        if status_rules.can_forward(port):
-            response = self._deployment.client.get_resource(*key, include_status=True)
-            if not find_difference(key, port, response.get("resource"), self._deployment.owner_labels):
-                holdfast_status = response["port_status"]
-        status = status_rules.decide_port_status(port, holdfast_status, is_rejected=is_rejected)
+        status = status_rules.decide_port_status(port, self._find_status_change(key, port), is_rejected=is_rejected)
         self._update_in_progress.port = port
         try:
             self._set_port_status(port.id, port.status, status)
         finally:
             self._update_in_progress.port = None
+
+    def _find_status_change(self, key: Key, port: records.Port) -> str | None:
+        """Returns the reported status if it is a new one, and refers to the port as Neutron has it."""
+        report = self._reports.get(port.id)
+        if report is None or report.status == port.status:
+            return None
+        resource = self._deployment.client.get_resource(*key)
+        is_current = resource is not None and int(resource["version"]) == report.port_version
+        return report.status if is_current and not find_difference(key, port, resource, self._deployment.owner_labels) else None
 
     def _update_interfaces(self, key: Key, router: records.Router) -> None:
         is_written = not self._deployment.fetch_differences([key], {key: router})

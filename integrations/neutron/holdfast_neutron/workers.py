@@ -8,12 +8,13 @@ from neutron import worker
 from oslo_config import cfg
 from oslo_log import log
 
-from holdfast_neutron import comparison, lease, status_watcher, synchronizer, tables
+from holdfast_neutron import comparison, lease, synchronizer, tables
 from holdfast_neutron.client import UnavailableError
 from holdfast_neutron.deployment import Deployment, open_deployment
 from holdfast_neutron.hypervisors import HypervisorRegistrar
 from holdfast_neutron.outage import OutageDetector
 from holdfast_neutron.status_updater import StatusUpdater
+from holdfast_neutron.status_watcher import StatusWatcher
 
 LOG = log.getLogger(__name__)
 QUEUE_INTERVAL_SECONDS = 0.05
@@ -102,7 +103,6 @@ class StatusWorker(LeasedWorker):
     lease_name = tables.STATUS_LEASE
 
     def create_tasks(self, deployment: Deployment) -> list[tuple[Task, float]]:
-        def watch_ports() -> None:
-            status_watcher.watch_ports(deployment, self.is_active)
-
-        return [(StatusUpdater(deployment).update_batch, QUEUE_INTERVAL_SECONDS), (watch_ports, QUEUE_INTERVAL_SECONDS)]
+        watcher = StatusWatcher(deployment, self.is_active)
+        updater = StatusUpdater(deployment, watcher.reports)
+        return [(watcher.watch_ports, QUEUE_INTERVAL_SECONDS), (updater.update_batch, QUEUE_INTERVAL_SECONDS)]

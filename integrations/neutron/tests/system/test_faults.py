@@ -245,7 +245,7 @@ def test_repair_changes_only_what_neutron_owns(cloud, neutron, project):
             {"put": {"network": network | {"id": "of-another-neutron", "labels": {"neutron": "another"}}}},
         ]
     )
-    untouched = {name: client.get_resource("network", name)["resource"] for name in ("of-an-operator", "of-another-neutron")}
+    untouched = {name: client.get_resource("network", name) for name in ("of-an-operator", "of-another-neutron")}
 
     result = neutron.run_driver_command("diff")
     assert result.returncode == 1
@@ -258,7 +258,7 @@ def test_repair_changes_only_what_neutron_owns(cloud, neutron, project):
     assert len(cloud.list_differences()) == 3
     assert neutron.run_driver_command("repair").returncode == 0
     assert cloud.list_differences() == []
-    assert {name: client.get_resource("network", name)["resource"] for name in untouched} == untouched
+    assert {name: client.get_resource("network", name) for name in untouched} == untouched
 
 
 def test_lost_writes_start_a_comparison(cloud, project):

@@ -11,8 +11,8 @@ def wait_for_state(cloud, port, field_name, states):
     """Waits for Holdfast's status, and then until the driver has acted on all that it has queued."""
 
     def has_state():
-        response = cloud.cluster.client.get_resource("port", port["id"], include_status=True)
-        return response.get("port_status", {}).get(field_name) in states
+        statuses = next(cloud.cluster.client.watch_port_statuses(cloud.deployment.owner_labels))
+        return any(status["id"] == port["id"] and status.get(field_name) in states for status in statuses)
 
     wait_until(f"{field_name} of the port is in {states}", has_state)
     cloud.wait_until_idle()
@@ -39,10 +39,10 @@ def test_port_is_active_only_while_it_has_an_interface(cloud, neutron, project):
     neutron.wait_for_status("port", port, "ACTIVE")
 
     # Neutron sets the port DOWN for a new profile, although nothing changes in Holdfast.
-    version = cloud.cluster.client.get_resource("port", port["id"])["resource"]["version"]
+    version = cloud.cluster.client.get_resource("port", port["id"])["version"]
     assert neutron.update_resource("port", port, **{"binding:profile": {"key": "value"}})["status"] == "DOWN"
     neutron.wait_for_status("port", port, "ACTIVE")
-    assert cloud.cluster.client.get_resource("port", port["id"])["resource"]["version"] == version
+    assert cloud.cluster.client.get_resource("port", port["id"])["version"] == version
 
     guest.unplug_interface()
     neutron.wait_for_status("port", port, "DOWN")

@@ -72,8 +72,8 @@ class HoldfastCluster:
 
         def get_response():
             try:
-                return [self.client.get_resource(kind, resource_id)]
+                return [self.client.get_resource(kind, resource_id) or {}]
             except UnavailableError:
                 return None
 
-        return wait_until("Holdfast answers", get_response)[0].get("resource", {}).get(kind)
+        return wait_until("Holdfast answers", get_response)[0].get(kind)

@@ -19,7 +19,7 @@ def split_command(command):
 
 
 def run_command(command, *, check=True, **options):
-    result = subprocess.run(split_command(command), capture_output=True, text=True, timeout=600, **options)
+    result = subprocess.run(split_command(command), capture_output=True, text=True, timeout=1800, **options)
     assert not check or result.returncode == 0, f"{command} exited with {result.returncode}: {result.stdout}{result.stderr}"
     return result
 
