@@ -32,10 +32,8 @@ def read_keys(connection: Connection, queue: str, limit: int | None = None) -> d
 
 
 def delete_rows(connection: Connection, sequences: Collection[int]) -> None:
-    # With IN, InnoDB scans a small table and locks all of it, which blocks the inserts of API requests.
     if sequences:
-        statement = changes.delete().where(changes.c.sequence == sa.bindparam("deleted_sequence"))
-        connection.execute(statement, [{"deleted_sequence": sequence} for sequence in sequences])
+        connection.execute(changes.delete().where(changes.c.sequence.in_(list(sequences))))
 
 
 def count_rows(connection: Connection, queue: str) -> int:

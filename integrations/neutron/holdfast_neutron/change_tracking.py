@@ -155,11 +155,12 @@ def submit_changes(session: Session) -> None:
 
 
 def resolve_keys(connection: Connection, keys: set[Key], created_keys: set[Key]) -> set[Key]:
-    """Replaces each subnet by its network, and adds the router of each interface port."""
+    """Replaces each subnet by its network, and adds the router and the floating IPs of each port."""
     ids = group_ids(keys - created_keys)
     network_keys = create_keys(NETWORK, reader.fetch_ids(connection, reader.NETWORKS_OF_SUBNETS, ids[SUBNET]))
     router_keys = create_keys(ROUTER, reader.fetch_ids(connection, reader.ROUTERS_OF_PORTS, ids[PORT]))
-    return {key for key in keys if key.kind in KINDS and key.id} | network_keys | router_keys
+    floating_ip_keys = create_keys(FLOATING_IP, reader.fetch_ids(connection, reader.FLOATING_IPS_OF_PORTS, ids[PORT]))
+    return {key for key in keys if key.kind in KINDS and key.id} | network_keys | router_keys | floating_ip_keys
 
 
 def discard_changes(session: Session, transaction: Any) -> None:

@@ -2,7 +2,9 @@
 
 import time
 import uuid
-from collections.abc import Collection, Iterator
+from collections import deque
+from collections.abc import Collection, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import sqlalchemy as sa
 from oslo_log import log
@@ -11,38 +13,58 @@ from sqlalchemy.engine import Connection
 from holdfast_neutron import change_queue, kinds, tables
 from holdfast_neutron.client import JSON, PAGE_SIZE
 from holdfast_neutron.deployment import Deployment
-from holdfast_neutron.difference import Difference, find_difference
+from holdfast_neutron.difference import Difference, find_difference, is_owned
 from holdfast_neutron.kinds import Key
 
 LOG = log.getLogger(__name__)
+CONCURRENT_PAGE_COUNT = 2
 
 
 def find_differences(deployment: Deployment) -> Iterator[Difference]:
     """Yields each lasting difference, and possibly those of changes in progress."""
-    for kind in kinds.KINDS:
-        with deployment.engine.begin() as connection:
-            unlisted_ids = set(connection.execute(sa.select(kinds.KINDS[kind].table.c.id)).scalars())
-        for page in deployment.client.list_pages(kind):
-            resources = {resource[kind]["id"]: resource for resource in page.get("resources", [])}
-            unlisted_ids -= resources.keys()
-            yield from compare_page(deployment, kind, resources.keys(), resources)
-        ids = sorted(unlisted_ids)
-        for start in range(0, len(ids), PAGE_SIZE):
-            yield from compare_page(deployment, kind, ids[start : start + PAGE_SIZE], {})
+    # While one page waits for the database or a controller, another is compared.
+    with ThreadPoolExecutor(CONCURRENT_PAGE_COUNT) as executor:
+        futures: deque[Future[list[Difference]]] = deque()
+        for kind in kinds.KINDS:
+            for resources in iterate_pages(deployment, kind):
+                futures.append(executor.submit(compare_page, deployment, kind, resources))
+                if len(futures) > CONCURRENT_PAGE_COUNT:
+                    yield from futures.popleft().result()
+        for future in futures:
+            yield from future.result()
 
 
-def compare_page(deployment: Deployment, kind: str, ids: Collection[str], resources: dict[str, JSON]) -> Iterator[Difference]:
+def iterate_pages(deployment: Deployment, kind: str) -> Iterator[Mapping[str, JSON | None]]:
+    """Yields each ID that Neutron has, or owns in Holdfast, with Holdfast's resource."""
     with deployment.engine.begin() as connection:
-        records = kinds.KINDS[kind].load_records(connection, ids)
+        unlisted_ids = set(connection.execute(sa.select(kinds.KINDS[kind].table.c.id)).scalars())
+    for page in deployment.client.list_pages(kind):
+        resources = {
+            resource[kind]["id"]: resource
+            for resource in page.get("resources", [])
+            if resource[kind]["id"] in unlisted_ids or is_owned(resource[kind], deployment.owner_labels)
+        }
+        unlisted_ids.difference_update(resources)
+        yield resources
+    ids = sorted(unlisted_ids)
+    for start in range(0, len(ids), PAGE_SIZE):
+        yield dict.fromkeys(ids[start : start + PAGE_SIZE])
+
+
+def compare_page(deployment: Deployment, kind: str, resources: Mapping[str, JSON | None]) -> list[Difference]:
+    with tables.open_snapshot(deployment.engine) as connection:
+        records = kinds.KINDS[kind].load_records(connection, resources)
     labels = deployment.owner_labels
-    for resource_id in ids:
-        if difference := find_difference(Key(kind, resource_id), records.get(resource_id), resources.get(resource_id), labels):
-            yield difference
+    differences = (
+        find_difference(Key(kind, resource_id), records.get(resource_id), resource, labels)
+        for resource_id, resource in resources.items()
+    )
+    return [difference for difference in differences if difference]
 
 
 def confirm_differences(deployment: Deployment, keys: Collection[Key]) -> list[Difference]:
     """Compares keys again, and marks the differences that a queued change explains."""
-    with deployment.engine.begin() as connection:
+    with tables.open_snapshot(deployment.engine) as connection:
         queued_keys = set(change_queue.read_keys(connection, change_queue.INTENT).values())
         records = kinds.load_records(connection, keys)
     return [
@@ -53,7 +75,7 @@ def confirm_differences(deployment: Deployment, keys: Collection[Key]) -> list[D
 
 def queue_repairs(deployment: Deployment, keys: Collection[Key]) -> None:
     """The synchronizer compares each key again before it writes, so a stale difference is harmless."""
-    with deployment.engine.begin() as connection:
+    with tables.connect_without_transaction(deployment.engine) as connection:
         change_queue.add_keys(connection, change_queue.INTENT, keys)
 
 
@@ -70,5 +92,5 @@ def repair_if_due(deployment: Deployment, interval_seconds: float) -> None:
     keys = [difference.key for difference in find_differences(deployment)]
     queue_repairs(deployment, keys)
     LOG.info("Compared Neutron with Holdfast, and queued %d differences", len(keys))
-    with deployment.engine.begin() as connection:
+    with tables.connect_without_transaction(deployment.engine) as connection:
         tables.replace_variable(connection, tables.COMPARED_AT, compared_at, str(time.time()))

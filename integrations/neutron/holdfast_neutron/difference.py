@@ -33,6 +33,10 @@ def normalize_fields(fields: JSON) -> JSON:
     return result
 
 
+def is_owned(fields: JSON, owner_labels: dict[str, str]) -> bool:
+    return bool(owner_labels.items() <= fields.get("labels", {}).items())
+
+
 def find_difference(key: Key, record: Any | None, resource: JSON | None, owner_labels: dict[str, str]) -> Difference | None:
     """record is Neutron's, and resource is Holdfast's Resource message. None means that there is none."""
     try:
@@ -49,7 +53,7 @@ def find_difference(key: Key, record: Any | None, resource: JSON | None, owner_l
     actual = resource[key.kind]
     if actual == desired:
         return None
-    if actual.get("labels", {}).get(OWNER_LABEL) != owner_labels[OWNER_LABEL]:
+    if not is_owned(actual, owner_labels):
         label = f"{OWNER_LABEL}={owner_labels[OWNER_LABEL]}"
         return (
             None

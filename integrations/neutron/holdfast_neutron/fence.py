@@ -29,9 +29,9 @@ class Fence:
         self._version = int(resource["version"]) if resource else 0
         if self._version < recorded_version:
             LOG.warning("Holdfast has lost writes: the fence has version %d, expected %d", self._version, recorded_version)
-            with deployment.engine.begin() as connection:
-                self.record_version(connection)
+            with tables.connect_without_transaction(deployment.engine) as connection:
                 comparison.request_comparison(connection)
+                self.record_version(connection)
 
     def apply_operations(self, operations: Sequence[JSON]) -> None:
         """In an error message, operations[0] is the fence."""

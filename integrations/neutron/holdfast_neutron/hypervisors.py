@@ -6,6 +6,7 @@ from oslo_log import log
 from holdfast_neutron import change_queue, kinds, reader, tables
 from holdfast_neutron.client import JSON, RejectedError
 from holdfast_neutron.deployment import Deployment
+from holdfast_neutron.difference import is_owned
 
 LOG = log.getLogger(__name__)
 HYPERVISOR = "hypervisor"
@@ -17,7 +18,7 @@ def plan_registration(agent: JSON, resource: JSON | None, owner_labels: dict[str
     if not tunnel_ip or agent.get("duplicate"):
         return None
     hypervisor = resource[HYPERVISOR] if resource else {"id": agent["hypervisor"], "labels": owner_labels}
-    if hypervisor.get("tunnel_ip") == tunnel_ip or not owner_labels.items() <= hypervisor.get("labels", {}).items():
+    if hypervisor.get("tunnel_ip") == tunnel_ip or not is_owned(hypervisor, owner_labels):
         return None
     return {
         "put": {HYPERVISOR: hypervisor | {"tunnel_ip": tunnel_ip}},

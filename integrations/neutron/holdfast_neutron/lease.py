@@ -28,7 +28,7 @@ class Lease:
         self.is_held = False
 
     def renew_or_acquire(self) -> None:
-        with self._engine.begin() as connection:
+        with tables.connect_without_transaction(self._engine) as connection:
             value = tables.get_variable(connection, self._name)
             if value != self._observed_value:
                 self._observed_value, self._observed_at = value, self._get_time()
@@ -41,5 +41,5 @@ class Lease:
     def release(self) -> None:
         self.is_held = False
         if self._written_value:
-            with self._engine.begin() as connection:
+            with tables.connect_without_transaction(self._engine) as connection:
                 tables.replace_variable(connection, self._name, self._written_value, "")

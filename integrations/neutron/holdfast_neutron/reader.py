@@ -170,9 +170,17 @@ def load_routers(connection: Connection, ids: Collection[str]) -> dict[str, reco
 
 
 FLOATING_IP_ROWS = (
-    select_columns(floating_ips, "id status floating_network_id floating_ip_address fixed_port_id fixed_ip_address")
-    .add_columns(ports.c.status, routers.c.admin_state_up)
-    .outerjoin_from(floating_ips, ports, ports.c.id == floating_ips.c.fixed_port_id)
+    select_columns(floating_ips, "id status floating_network_id floating_ip_address")
+    .add_columns(allocations.c.port_id, allocations.c.ip_address, ports.c.status, routers.c.admin_state_up)
+    # Neutron keeps the association if an update removes the fixed IP from the port.
+    .outerjoin_from(
+        floating_ips,
+        allocations,
+        sa.and_(
+            allocations.c.port_id == floating_ips.c.fixed_port_id, allocations.c.ip_address == floating_ips.c.fixed_ip_address
+        ),
+    )
+    .outerjoin(ports, ports.c.id == allocations.c.port_id)
     .outerjoin(routers, routers.c.id == floating_ips.c.router_id)
     .where(floating_ips.c.id.in_(IDS))
 )

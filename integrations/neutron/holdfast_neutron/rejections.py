@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Collection, Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import sqlalchemy as sa
 from sqlalchemy.engine import Connection
@@ -40,10 +40,15 @@ def list_keys_to_retry(connection: Connection, limit: int) -> list[Key]:
 def record_outcomes(connection: Connection, keys: Collection[Key], messages: Mapping[Key, str]) -> None:
     """Those of keys that have no message were written."""
     previous = read_rejections(connection, keys)
-    for key in previous.keys() & set(keys):
-        connection.execute(rejections.delete().where(rejections.c.kind == key.kind, rejections.c.resource_id == key.id))
+    for key in previous.keys() & (set(keys) - messages.keys()):
+        connection.execute(rejections.delete().where(match_key(key)))
     for key, message in messages.items():
         attempt_count = previous[key].attempt_count + 1 if key in previous else 1
-        retry_at = int(time.time()) + 1 + min(attempt_count**2, MAX_RETRY_DELAY_SECONDS)
-        row = {"kind": key.kind, "resource_id": key.id, "message": message, "attempt_count": attempt_count, "retry_at": retry_at}
-        connection.execute(rejections.insert(), row)
+        retry_at = int(time.time()) + min(1 + attempt_count**2, MAX_RETRY_DELAY_SECONDS)
+        values = {"message": message, "attempt_count": attempt_count, "retry_at": retry_at}
+        if not connection.execute(rejections.update().where(match_key(key)).values(values)).rowcount:
+            connection.execute(rejections.insert().values(kind=key.kind, resource_id=key.id, **values))
+
+
+def match_key(key: Key) -> Any:
+    return sa.and_(rejections.c.kind == key.kind, rejections.c.resource_id == key.id)

@@ -14,7 +14,7 @@ from neutron_lib.plugins import directory
 from oslo_log import log
 from sqlalchemy.engine import Connection
 
-from holdfast_neutron import change_queue, kinds, reader, records, rejections, status_rules, translation
+from holdfast_neutron import change_queue, kinds, reader, records, rejections, status_rules, tables, translation
 from holdfast_neutron.client import UnavailableError
 from holdfast_neutron.deployment import Deployment
 from holdfast_neutron.difference import find_difference
@@ -42,7 +42,7 @@ class StatusUpdater:
 
     def update_batch(self) -> bool:
         """Returns whether there was work. After an exception, the work is still queued."""
-        with self._deployment.engine.begin() as connection:
+        with tables.open_snapshot(self._deployment.engine) as connection:
             queued = change_queue.read_keys(connection, change_queue.STATUS, BATCH_SIZE)
             if not queued:
                 return False
@@ -66,9 +66,9 @@ class StatusUpdater:
             except Exception:
                 LOG.exception("Cannot update the status of %s %s, and will retry", key.kind, key.id)
                 failed_keys.append(key)
-        with self._deployment.engine.begin() as connection:
-            change_queue.delete_rows(connection, queued)
+        with tables.connect_without_transaction(self._deployment.engine) as connection:
             change_queue.add_keys(connection, change_queue.STATUS, failed_keys)
+            change_queue.delete_rows(connection, queued)
         return not failed_keys
 
     def _update_resource(self, key: Key, record: Any, *, is_rejected: bool) -> None:

@@ -5,7 +5,7 @@ A Get with include_status waits for a switch that has not reported, so one dead 
 
 from collections.abc import Callable
 
-from holdfast_neutron import change_queue, kinds, reader, status_rules
+from holdfast_neutron import change_queue, kinds, reader, status_rules, tables
 from holdfast_neutron.deployment import Deployment
 
 PORT_STATUS_ROWS = reader.select_columns(reader.ports, "id status").where(reader.ports.c.id.in_(reader.IDS))
@@ -34,7 +34,7 @@ class StatusWatcher:
 
     def _queue_outdated_ports(self, port_ids: set[str]) -> None:
         if port_ids:
-            with self._deployment.engine.begin() as connection:
+            with tables.connect_without_transaction(self._deployment.engine) as connection:
                 rows = reader.fetch_rows(connection, PORT_STATUS_ROWS, port_ids)
                 outdated_ids = (port_id for port_id, status in rows if status != self.reports[port_id].status)
                 change_queue.add_keys(connection, change_queue.STATUS, kinds.create_keys(kinds.PORT, outdated_ids))

@@ -4,7 +4,7 @@ import re
 
 from oslo_log import log
 
-from holdfast_neutron import change_queue, kinds, rejections
+from holdfast_neutron import change_queue, kinds, rejections, tables
 from holdfast_neutron.client import RejectedError
 from holdfast_neutron.deployment import Deployment
 from holdfast_neutron.difference import Difference
@@ -33,7 +33,7 @@ def synchronize_batch(deployment: Deployment) -> bool:
         if not change_queue.read_keys(connection, change_queue.INTENT, 1) and not rejections.list_keys_to_retry(connection, 1):
             return False
     fence = Fence(deployment)
-    with deployment.engine.begin() as connection:
+    with tables.open_snapshot(deployment.engine) as connection:
         queued = change_queue.read_keys(connection, change_queue.INTENT, BATCH_SIZE)
         keys = {*queued.values(), *rejections.list_keys_to_retry(connection, BATCH_SIZE)}
         records = kinds.load_records(connection, keys)
@@ -47,11 +47,12 @@ def synchronize_batch(deployment: Deployment) -> bool:
         return True
     for key, message in messages.items():
         LOG.warning("Cannot write %s %s to Holdfast, and will retry: %s", key.kind, key.id, message)
-    with deployment.engine.begin() as connection:
+    # The rows are deleted last, so a successor repeats what a killed process has left undone.
+    with tables.connect_without_transaction(deployment.engine) as connection:
         fence.record_version(connection)
         rejections.record_outcomes(connection, keys, messages)
-        change_queue.delete_rows(connection, queued)
         change_queue.add_keys(connection, change_queue.STATUS, records)
+        change_queue.delete_rows(connection, queued)
     return True
 
 

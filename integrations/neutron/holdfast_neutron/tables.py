@@ -2,6 +2,7 @@
 
 import contextlib
 import uuid
+from collections.abc import Iterator
 from typing import Any
 
 import sqlalchemy as sa
@@ -13,7 +14,7 @@ METADATA = sa.MetaData()
 
 
 def define_table(name: str, *columns: Any) -> Any:
-    return sa.Table(name, METADATA, *columns, mysql_engine="InnoDB", mysql_charset="utf8mb4")
+    return sa.Table(name, METADATA, *columns, mysql_engine="InnoDB", mysql_charset="utf8mb4", mysql_collate="utf8mb4_bin")
 
 
 # The resources whose intent or status may be outdated: see change_queue.py.
@@ -54,9 +55,21 @@ INITIAL_VALUES = {OUTAGE: "", INTENT_LEASE: "", STATUS_LEASE: "", FENCE_VERSION:
 
 
 def get_engine() -> Engine:
-    """Returns an engine whose transactions each read one snapshot."""
-    engine = db_api.get_context_manager().writer.get_engine()
-    return engine if engine.name == "sqlite" else engine.execution_options(isolation_level="REPEATABLE READ")
+    return db_api.get_context_manager().writer.get_engine()
+
+
+@contextlib.contextmanager
+def open_snapshot(engine: Engine) -> Iterator[Connection]:
+    """All statements read the same state, whatever isolation level the server has by default."""
+    with engine.connect() as connection:
+        snapshot = connection.execution_options(isolation_level="REPEATABLE READ")
+        with snapshot.begin():
+            yield snapshot
+
+
+def connect_without_transaction(engine: Engine) -> Connection:
+    """Each statement commits by itself, so a process that is paused or cut off holds no lock that its successor needs."""
+    return engine.connect().execution_options(isolation_level="AUTOCOMMIT")
 
 
 def create_tables(engine: Engine) -> None:

@@ -83,8 +83,10 @@ class IntentWorker(LeasedWorker):
     lease_name = tables.INTENT_LEASE
 
     def create_tasks(self, deployment: Deployment) -> list[tuple[Task, float]]:
+        detector = OutageDetector(deployment)
+
         def write_changes() -> bool:
-            return synchronizer.synchronize_batch(deployment)
+            return detector.call_function(synchronizer.synchronize_batch)
 
         def repair_differences() -> None:
             comparison.repair_if_due(deployment, cfg.CONF.holdfast.comparison_interval)
@@ -92,7 +94,7 @@ class IntentWorker(LeasedWorker):
         return [
             (write_changes, QUEUE_INTERVAL_SECONDS),
             (repair_differences, PROBE_INTERVAL_SECONDS),
-            (OutageDetector(deployment).probe_cluster, PROBE_INTERVAL_SECONDS),
+            (detector.probe_cluster, PROBE_INTERVAL_SECONDS),
             (HypervisorRegistrar(deployment).synchronize_hypervisors, HYPERVISOR_INTERVAL_SECONDS),
         ]
 

@@ -11,6 +11,7 @@ import uuid
 from collections import defaultdict
 
 from holdfast_neutron import reader, tables
+from holdfast_neutron.change_tracking import SOURCES
 from testbed.processes import wait_until
 
 HYPERVISOR_COUNT = 4000
@@ -111,6 +112,8 @@ def test_comparison_takes_under_a_minute(cloud):
         generator.add_project(f"project-{index}")
         if index % 1000 == 999 or index == PROJECT_COUNT - 1:
             generator.insert_rows(cloud.database.engine)
+    # The statistics of a bulk load say that the tables are empty, and MariaDB then scans them for each page.
+    cloud.database.run_statement(f"USE neutron; ANALYZE TABLE {', '.join(table.name for table in SOURCES)}")
     started_at, operations = time.perf_counter(), [difference.operation for difference in cloud.list_differences()]
     print(f"comparison with an empty Holdfast: {time.perf_counter() - started_at:.1f} s, {len(operations)} resources")
     for start in range(0, len(operations) - REPAIRED_COUNT, 2000):

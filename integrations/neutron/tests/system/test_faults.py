@@ -12,12 +12,16 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import urllib3
 
-from holdfast_neutron import change_queue, tables
+from holdfast_neutron import tables
 from holdfast_neutron.client import RejectedError, UnavailableError
 from holdfast_neutron.synchronizer import synchronize_batch
+from testbed.cloud import Project
 from testbed.hypervisor import Guest
 from testbed.neutron_server import ApiError
 from testbed.processes import run_command, wait_until
+
+# Neutron's tables cannot hold the last character.
+OPERATOR_NETWORK = "of-an-operator-\U0001f310"
 
 
 class InterceptingClient:
@@ -34,35 +38,13 @@ def intercept_writes(cloud, intercept):
 
 @contextlib.contextmanager
 def pause_intent_worker(cloud):
-    """Takes its lease. A stopped process could hold row locks."""
-
-    def take_lease():
-        with cloud.database.engine.begin() as connection:
-            connection.execute(lease_update.values(value=f"test {os.getpid()} {time.monotonic()}"))
-
-    def keep_lease():
-        while not is_finished.wait(0.2):
-            take_lease()
-
-    lease_update, is_finished = tables.variables.update().where(tables.variables.c.name == tables.INTENT_LEASE), threading.Event()
-    take_lease()
-    thread = threading.Thread(target=keep_lease)
-    thread.start()
+    cloud.wait_until_idle()
+    pid = cloud.get_worker_pid(tables.INTENT_LEASE)
+    os.kill(pid, signal.SIGSTOP)
     try:
-        wait_until("the worker has noticed", lambda: not is_queue_consumed(cloud))
         yield
     finally:
-        is_finished.set()
-        thread.join()
-        with cloud.database.engine.begin() as connection:
-            connection.execute(lease_update.values(value=""))
-
-
-def is_queue_consumed(cloud):
-    with cloud.database.engine.begin() as connection:
-        connection.execute(tables.changes.insert().values(queue=change_queue.INTENT, kind="port", resource_id="absent"))
-    time.sleep(1)
-    return cloud.count_rows(tables.changes, tables.changes.c.queue == change_queue.INTENT) == 0
+        os.kill(pid, signal.SIGCONT)
 
 
 def capture_write(cloud):
@@ -81,7 +63,6 @@ def capture_write(cloud):
 def test_delayed_writes_are_refused(cloud, neutron, project):
     subnet = project.create_subnet("10.0.1.0/24")
     port = project.create_port(subnet)
-    cloud.wait_until_idle()
     with pause_intent_worker(cloud):
         # In both cases the later round finds no difference, so the resource's own version cannot stop the write.
         deleted_port = project.create_port(subnet)
@@ -106,7 +87,11 @@ class ApiLoad:
     CLIENT_COUNT = 4
 
     def __init__(self, cloud, project):
-        self.cloud, self.project, self.subnet = cloud, project, project.create_subnet("10.0.1.0/24")
+        self.cloud, self.project, self.subnet = (
+            cloud,
+            project,
+            project.create_subnet("10.0.1.0/24", allocation_pools=[{"start": "10.0.1.2", "end": "10.0.1.199"}]),
+        )
         self.ports = [project.create_port(self.subnet) for _ in range(2)]
         self.groups = [project.create_resource("security_group", name=f"group-{index}") for index in range(3)]
         self.is_finished, self.success_count, self.failures = threading.Event(), 0, []
@@ -241,11 +226,11 @@ def test_repair_changes_only_what_neutron_owns(cloud, neutron, project):
             {"put": {"port": cloud.cluster.find_resource("port", changed_port["id"]) | {"security_groups": []}}},
             {"delete": {"kind": "port", "id": missing_port["id"]}},
             {"put": {"network": network | {"id": "orphan", "labels": cloud.deployment.owner_labels}}},
-            {"put": {"network": network | {"id": "of-an-operator"}}},
+            {"put": {"network": network | {"id": OPERATOR_NETWORK}}},
             {"put": {"network": network | {"id": "of-another-neutron", "labels": {"neutron": "another"}}}},
         ]
     )
-    untouched = {name: client.get_resource("network", name) for name in ("of-an-operator", "of-another-neutron")}
+    untouched = {name: client.get_resource("network", name) for name in (OPERATOR_NETWORK, "of-another-neutron")}
 
     result = neutron.run_driver_command("diff")
     assert result.returncode == 1
@@ -256,8 +241,9 @@ def test_repair_changes_only_what_neutron_owns(cloud, neutron, project):
         "3 differences found",
     }
     assert len(cloud.list_differences()) == 3
-    assert neutron.run_driver_command("repair").returncode == 0
-    assert cloud.list_differences() == []
+    with pause_intent_worker(cloud):
+        assert neutron.run_driver_command("repair").returncode == 0
+        assert cloud.list_differences() == []
     assert {name: client.get_resource("network", name) for name in untouched} == untouched
 
 
@@ -270,3 +256,14 @@ def test_lost_writes_start_a_comparison(cloud, project):
     cloud.cluster.client.apply_operations([{"delete": {"kind": kind, "id": resource_id}} for kind, resource_id in keys])
     wait_until("the port is back", lambda: cloud.cluster.find_resource("port", port["id"]))
     wait_until("the comparison has ended", lambda: float(cloud.get_variable(tables.COMPARED_AT).split()[0]) > float(compared_at))
+
+
+def test_quota_of_one_project_delays_no_other(cloud, neutron, project):
+    subnet, other_project = project.create_subnet("10.0.1.0/24"), Project(cloud)
+    other_subnet = other_project.create_subnet("10.0.1.0/24")
+    with pause_intent_worker(cloud):
+        cloud.cluster.run_admin_command(f"quota set resources 1 --tenant {project.id}")
+        ports = [other_project.create_port(other_subnet), project.create_port(subnet), other_project.create_port(other_subnet)]
+        synchronize_batch(cloud.deployment)
+        assert [cloud.cluster.find_resource("port", port["id"]) is not None for port in ports] == [True, False, True]
+        cloud.cluster.run_admin_command(f"quota reset resources --tenant {project.id}")

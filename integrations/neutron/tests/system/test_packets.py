@@ -19,8 +19,8 @@ def test_default_tenant(cloud, neutron, project):
     router = project.create_resource("router", external_gateway_info={"network_id": cloud.external_network["id"]})
     assert router["external_gateway_info"]["enable_snat"] is False
     interfaces = [project.add_interface(router, subnet_id=subnet["id"]) for subnet in subnets]
-    web = project.boot_guest(subnets[0], cloud.hypervisors[0])
-    peer = project.boot_guest(subnets[0], cloud.hypervisors[1])
+    web = project.boot_guest(subnets[0], cloud.hypervisors[0], fixed_ips=[{"ip_address": "10.0.1.10"}])
+    peer = project.boot_guest(subnets[0], cloud.hypervisors[1], fixed_ips=[{"ip_address": "10.0.1.11"}])
     database = project.boot_guest(subnets[1], cloud.hypervisors[1])
     assert "mtu 1450" in web.run_command("ip link show eth0").stdout
     for address in (peer.address, subnets[0]["gateway_ip"], database.address):
@@ -44,6 +44,11 @@ def test_default_tenant(cloud, neutron, project):
     neutron.update_resource("router", router, admin_state_up=True)
     web.wait_for_ping(database.address)
     neutron.wait_for_status("floatingip", floating_ip, "ACTIVE")
+
+    for address, status in (("10.0.1.250", "DOWN"), (web.address, "ACTIVE")):
+        neutron.update_resource("port", web.port, fixed_ips=[{"ip_address": address}])
+        neutron.wait_for_status("floatingip", floating_ip, status)
+        cloud.assert_no_drift()
 
     neutron.delete_resource("port", web.port)
     wait_until("the port is gone", lambda: cloud.cluster.find_resource("port", web.port["id"]) is None)
