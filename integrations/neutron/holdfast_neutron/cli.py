@@ -1,5 +1,6 @@
 """The command holdfast-neutron."""
 
+import gc
 import sys
 import time
 from collections.abc import Sequence
@@ -96,6 +97,9 @@ def add_commands(subparsers: Any) -> None:
 
 
 def main() -> int:
+    # With the defaults, a full comparison spends 15 s traversing Neutron's modules and the current page.
+    gc.freeze()
+    gc.set_threshold(50_000)
     cfg.CONF.register_cli_opt(cfg.SubCommandOpt("command", handler=add_commands))
     db_options.set_defaults(cfg.CONF)
     config.register_options()

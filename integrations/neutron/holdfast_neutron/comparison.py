@@ -2,9 +2,7 @@
 
 import time
 import uuid
-from collections import deque
 from collections.abc import Collection, Iterator, Mapping
-from concurrent.futures import Future, ThreadPoolExecutor
 
 import sqlalchemy as sa
 from oslo_log import log
@@ -17,21 +15,13 @@ from holdfast_neutron.difference import Difference, find_difference, is_owned
 from holdfast_neutron.kinds import Key
 
 LOG = log.getLogger(__name__)
-CONCURRENT_PAGE_COUNT = 2
 
 
 def find_differences(deployment: Deployment) -> Iterator[Difference]:
     """Yields each lasting difference, and possibly those of changes in progress."""
-    # While one page waits for the database or a controller, another is compared.
-    with ThreadPoolExecutor(CONCURRENT_PAGE_COUNT) as executor:
-        futures: deque[Future[list[Difference]]] = deque()
-        for kind in kinds.KINDS:
-            for resources in iterate_pages(deployment, kind):
-                futures.append(executor.submit(compare_page, deployment, kind, resources))
-                if len(futures) > CONCURRENT_PAGE_COUNT:
-                    yield from futures.popleft().result()
-        for future in futures:
-            yield from future.result()
+    for kind in kinds.KINDS:
+        for resources in iterate_pages(deployment, kind):
+            yield from compare_page(deployment, kind, resources)
 
 
 def iterate_pages(deployment: Deployment, kind: str) -> Iterator[Mapping[str, JSON | None]]:
