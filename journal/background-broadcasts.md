@@ -15,7 +15,7 @@ They keep a MAC in the tables of physical switches. Without them, traffic to a s
 
 The agent learns a next hop's MAC from any ARP packet of it, so this adds no request. **Cost:** in a large network, a path from another physical machine to a silent address can age out, and is then flooded until the address answers.
 
-The first announcements of a fleet that starts are still a burst. An agent therefore puts its own MAC into their target field, and from feature version 5 such frames have a meter of their own. A match on the source MAC would have missed the ports of the network's own tenant.
+The first announcements of a fleet that starts are still a burst. An agent therefore puts `0e:4a:00:00:00:00` into their target field, and from feature version 5 such frames have a meter of their own. A match on the source MAC would have missed the ports of the network's own tenant.
 
 ## Neighbors
 

@@ -2,15 +2,15 @@ package flow
 
 import "github.com/nalora-cloud/holdfast/internal/entry"
 
-// AgentMAC is the source of the agent's own frames. As the target MAC of an announcement, it says that an agent has sent that.
-const AgentMAC entry.MAC = 0x0248_4600_0043
+// OwnAnnouncementMAC, as the target MAC of an announcement, says that an agent has sent it.
+const OwnAnnouncementMAC entry.MAC = 0x0e4a << 32
 
 // ownAnnouncementFeature gives the agents' announcements in a provider network a meter of their
 // own, so that a fleet that starts cannot hide the move of a gateway or a virtual IP.
 var ownAnnouncementFeature = feature{
 	option: entry.OptionOwnAnnouncementsMetered,
 	staticRules: []Rule{
-		{TableProviderInput, priorityGuard + 1, []Match{matchARP, matchAnnouncement, matchARPRequest, matchExact(FieldARPTargetMAC, uint64(AgentMAC))},
+		{TableProviderInput, priorityGuard + 1, []Match{matchARP, matchAnnouncement, matchARPRequest, matchExact(FieldARPTargetMAC, uint64(OwnAnnouncementMAC))},
 			newSharedRequest(RequestProviderARP, meterOwnAnnouncement)},
 		newAgentRule(meterOwnAnnouncement),
 	},

@@ -22,5 +22,5 @@ func TestAnnouncementsOfAgentsShareNoMeterWithThoseOfAGateway(t *testing.T) {
 		require.Equal(t, flow.RequestProviderARP, result.Request, "%s", result)
 		return result.Steps[len(result.Steps)-1].Flow.Expand().Actions[0].(flow.Meter)
 	}
-	require.NotEqual(t, getMeter(0), getMeter(flow.AgentMAC))
+	require.NotEqual(t, getMeter(0), getMeter(flow.OwnAnnouncementMAC))
 }

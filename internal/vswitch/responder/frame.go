@@ -14,9 +14,9 @@ import (
 const (
 	broadcastMAC entry.MAC = 1<<48 - 1
 	// agentMAC is the source of DHCP replies and ARP probes. Flows recognize the answers by other fields.
-	agentMAC             = flow.AgentMAC
-	broadcastIP entry.IP = 1<<32 - 1
-	defaultTTL           = 64
+	agentMAC    entry.MAC = 0x0248_4600_0043
+	broadcastIP entry.IP  = 1<<32 - 1
+	defaultTTL            = 64
 )
 
 func isUnicast(ip entry.IP) bool { return ip != 0 && ip != broadcastIP && !ip.Addr().IsMulticast() }
@@ -61,7 +61,7 @@ func encodeARPRequest(sender Neighbor, target entry.IP) []byte {
 
 // encodePlacementAnnouncement returns an announcement whose target MAC, which ARP ignores in a request, tells the switches that an agent has sent it.
 func encodePlacementAnnouncement(address Neighbor, destination entry.MAC) []byte {
-	return encodeDirectedARPRequest(address, Neighbor{IP: address.IP, MAC: agentMAC}, destination)
+	return encodeDirectedARPRequest(address, Neighbor{IP: address.IP, MAC: flow.OwnAnnouncementMAC}, destination)
 }
 
 func encodeDirectedARPRequest(sender, target Neighbor, destination entry.MAC) []byte {
