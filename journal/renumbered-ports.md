@@ -14,4 +14,6 @@ A second tester, a model, then replaced an interface by one of the same name and
 
 **Cost.** One request for each connection. After such a conflict the whole table stays empty for as long as the database stalls.
 
-**Limit.** By reading, a retry that compiled its table just before the new numbers arrived can still write it once; the next write corrects it. So can a connection whose agent has not yet received the replacement of an interface by one of the same name. OpenFlow truncates names to 15 characters, so two names that differ only later are not told apart. Linux has no such device names.
+**A table that was compiled just before the new numbers arrived** could still be written once. If a binding ends while there is no connection, the next write of a whole table is now refused, and the agent compiles again (`TestTableThatWasCompiledBeforeARenumberingIsRefused`). A replacement of the same name that the agent has not yet received lacks its [mark](interface-marks.md).
+
+**Limit.** OpenFlow truncates names to 15 characters, so two names that differ only later are not told apart. Linux has no such device names.

@@ -1,6 +1,6 @@
 # Two bugs in state that Open vSwitch keeps or loses
 
-**Found by** reading, by a model. Each was reproduced on the userspace datapath of Open vSwitch 3.1, and is open. A third one, [queued fragments](queued-fragment.md), is partly fixed.
+**Found by** reading, by a model. Each was reproduced on the userspace datapath of Open vSwitch 3.1, and the second is open. A third one, [queued fragments](queued-fragment.md), is partly fixed.
 
 ## A reused interface name gets the packets of its former port
 
@@ -15,7 +15,7 @@ No flow can match an `iface-id`, and only the agent changes flows. Flows that ex
 
 The second shows that a flow can depend on a row, so a fix is possible in principle. It was not built. Every guest would get a BFD packet each second, and by the source Open vSwitch would consume the guest's own BFD unless that is configured too. Each port's first packet would wait for a database write, any tool that rewrites the row would cut off its guest while the agent is down, and so would a guest that answers BFD. Cached flows also outlive the replacement until they are revalidated.
 
-`TestReusedInterfaceNameGetsNoPacketOfItsFormerPortWithoutAnAgent` is an expected failure.
+It was [built later](interface-marks.md), without most of those costs.
 
 ## A restart of `ovs-vswitchd` loses the connections on `netdev`
 

@@ -14,6 +14,8 @@ const (
 	OptionOversizedReported PipelineOptions = 1 << 2
 	// OptionOwnAnnouncementsMetered separates the agents' announcements from the others of a provider network.
 	OptionOwnAnnouncementsMetered PipelineOptions = 1 << 8
+	// OptionInterfacesMarked forwards only for the interfaces that the agent has marked.
+	OptionInterfacesMarked PipelineOptions = 1 << 9
 	// OptionPriorityTagsRemoved treats a frame with VLAN ID 0 as untagged.
 	OptionPriorityTagsRemoved PipelineOptions = 1 << 16
 	// OptionOtherDHCPForwarded leaves the packets for another DHCP server or relay agent to the rules. See DHCPServerIP.
@@ -21,7 +23,7 @@ const (
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
-const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOversizedReported | OptionOwnAnnouncementsMetered |
+const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOversizedReported | OptionOwnAnnouncementsMetered | OptionInterfacesMarked |
 	OptionPriorityTagsRemoved |
 	OptionOtherDHCPForwarded
 

@@ -51,6 +51,7 @@ var features = []*feature{
 	&packedFlagsFeature, &ipv6Feature, &subnetFeature, &mtuFeature, &unroutableFeature,
 	&ownAnnouncementFeature,
 	&priorityTagFeature, &dhcpServerIPFeature,
+	&interfaceMarkFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

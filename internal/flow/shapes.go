@@ -97,6 +97,9 @@ const (
 	shapeCheckedMTU
 	shapeFloatingFragment
 	shapeFragmentMTU
+	shapeMarkedInput
+	shapeOutputCheck
+	shapeMarkedOutput
 )
 
 // The wide shapes. Those from wideShapeLimit on are in unpacked_flags.go.

@@ -8,6 +8,7 @@ const (
 	TableClassify       Table = 0
 	TableTunnelSource   Table = 1
 	TablePortSecurity   Table = 10
+	TableInputMark      Table = 11
 	TableProviderInput  Table = 12
 	TableARPKind        Table = 13
 	TableInnerTag       Table = 14
@@ -42,6 +43,7 @@ const (
 	TableCopy           Table = 66
 	TablePhysicalSource Table = 67
 	TableOutput         Table = 70
+	TableOutputMark     Table = 71
 	TableAgent          Table = 80
 )
 
@@ -73,6 +75,8 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableLocalSwitch:    {"local switching", "no local port of the tunnel packet's network has the destination MAC"},
 	TableRemoteSwitch:   {"remote switching", "no bound port of the network has the destination MAC, or it is multicast or broadcast"},
 	TableOutput:         {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
+	TableInputMark:      {"input mark", "the agent has not marked the input interface"},
+	TableOutputMark:     {"output mark", "the agent has not marked the output interface, or the port is the sender of an unrouted packet"},
 	TableProviderInput:  {"provider input", "the frame from the physical network is neither IPv4 nor ARP"},
 	TableOutbound:       {"floating IP: outbound", "the destination is outside the provider network, which has no dhcp.gateway, or is in 240.0.0.0/4"},
 	TableInbound:        {"floating IP: inbound", "the source is in a CIDR of the floating IP's routing domain, or is not routable"},

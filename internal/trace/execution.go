@@ -53,6 +53,8 @@ func (e *execution) executeActions(actions []flow.Action) (next flow.Table, cont
 			e.stack = e.stack[:len(e.stack)-1]
 		case flow.CheckLength: // A Packet has no length, and fits every MTU.
 			fields.SetBits(action.Field, int(action.Offset), 1, flow.Bits{})
+		case flow.LoadLiveness: // Every interface counts as marked.
+			fields.SetBits(action.Field, 0, 16, flow.Bits{Low: flow.NotLive})
 		case flow.DecrementTTL:
 			if fields[flow.FieldTTL].Low <= 1 {
 				return 0, false

@@ -101,6 +101,7 @@ func TestAdoptionCanBeRolledBack(t *testing.T) {
 	require.NoError(t, os.RemoveAll(s.Agents[0].RuntimeDirectory))
 	host.MustRun(t, "ovs-vsctl del-port holdfast-geneve -- remove Bridge br-int external_ids holdfast-cluster holdfast-hypervisor holdfast-generation-offset")
 	host.MustRun(t, "ovs-ofctl -O OpenFlow14 --bundle replace-flows br-int %s", flows)
+	host.MustRun(t, "ovs-vsctl clear Interface %s bfd -- clear Interface %s bfd", source.device, destination.device)
 	host.MustRun(t, "ovs-vsctl remove Bridge br-int protocols OpenFlow14")
 	host.Namespace.MustRun(t, "nft delete table inet holdfast-br-int")
 	host.Namespace.MustRun(t, "nft delete table arp holdfast-br-int")

@@ -15,8 +15,8 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
-// Open vSwitch keeps the OpenFlow port of an interface that one transaction deletes and adds again, as libvirt does with a leftover one.
-func TestReusedInterfaceNameGetsNoPacketOfItsFormerPortWithoutAnAgent(t *testing.T) {
+// Open vSwitch ignores external_ids, so nothing that a flow can test differs.
+func TestInterfaceWithANewIDGetsNoPacketOfItsFormerPortWithoutAnAgent(t *testing.T) {
 	knownbug.ExpectFailure(t, "the new interface has received for the former port", func(t *testing.T) {
 		clustertest.RunInParallel(t)
 		s := newSite(t)
@@ -24,7 +24,7 @@ func TestReusedInterfaceNameGetsNoPacketOfItsFormerPortWithoutAnAgent(t *testing
 		sender, former := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.11", "red-open")
 		sender.waitForPing(t, former)
 		s.Agents[0].Kill()
-		s.hosts[0].MustRun(t, "ovs-vsctl --if-exists del-port %[1]s -- add-port br-int %[1]s -- set Interface %[1]s external_ids:iface-id=blue-port", former.device)
+		s.hosts[0].MustRun(t, "ovs-vsctl set Interface %s external_ids:iface-id=blue-port", former.device)
 		require.False(t, sender.canSendDatagram(t, sender.ip, former, deliveryTimeout), "the new interface has received for the former port")
 	})
 }

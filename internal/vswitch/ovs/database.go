@@ -54,6 +54,7 @@ type (
 		NumberRequest *int              `ovsdb:"ofport_request"`
 		Error         *string           `ovsdb:"error"`
 		LinkState     *string           `ovsdb:"link_state"`
+		BFD           map[string]string `ovsdb:"bfd"`
 		ExternalIDs   map[string]string `ovsdb:"external_ids"`
 	}
 )
@@ -107,7 +108,7 @@ func connectDatabase(ctx context.Context, config Config) (*database, error) {
 			&bridge.FailMode, &bridge.DatapathType, &bridge.HasSTP, &bridge.HasRSTP, &bridge.ExternalIDs),
 		client.WithTable(port, &port.Interfaces, &port.IsProtected),
 		client.WithTable(iface, &iface.Name, &iface.Type, &iface.Options, &iface.Number, &iface.NumberRequest,
-			&iface.Error, &iface.LinkState, &iface.ExternalIDs)))
+			&iface.Error, &iface.LinkState, &iface.BFD, &iface.ExternalIDs)))
 	if err != nil {
 		connection.Close()
 		return nil, err

@@ -77,11 +77,20 @@ func (s *Switch) examineDatabase(ctx context.Context, database *database, ready 
 		}
 	}
 	interfaces := database.listInterfaces(bridge)
+	// A new interface gets its mark before its flows, so that it forwards once it has them.
+	if s.isOwned.Load() && s.liveLink.Load() != nil && database.explainOutage(bridge) == "" {
+		_ = s.markInterfaces(database, bridge) // maintainHost repeats it, and reports the error.
+	}
 	bindings, isComplete := getBindings(interfaces)
 	if !isComplete {
 		return nil
 	}
 	if previous := s.bindings.Swap(&bindings); previous != nil && !maps.Equal(*previous, bindings) {
+		for name, number := range *previous {
+			if bindings[name] != number && s.liveLink.Load() == nil {
+				s.hasLostBinding.Store(true)
+			}
+		}
 		wait.Signal(s.invalidated)
 	}
 	s.boundInterfaces.Store(new(collectBoundInterfaces(interfaces)))

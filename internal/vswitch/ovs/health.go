@@ -136,7 +136,7 @@ func (s *Switch) computeHealth(o *observation, requirements vswitch.Requirements
 		if group != nil {
 			health.Problems = append(health.Problems, listPortProblems(group, o.blockedPorts)...)
 		}
-		if group == nil || group[0].explainDefect(o.blockedPorts) != "" || s.installedBindings != nil && s.installedBindings[port.Name] != group[0].getNumber() {
+		if group == nil || group[0].explainDefect(o.blockedPorts) != "" || !group[0].isMarked() || s.installedBindings != nil && s.installedBindings[port.Name] != group[0].getNumber() {
 			health.UnusableSlots = append(health.UnusableSlots, port.Slot)
 		}
 	}
@@ -188,6 +188,7 @@ func (s *Switch) SetRequirements(requirements vswitch.Requirements) {
 // SetInstalledBindings implements vswitch.Host.
 func (s *Switch) SetInstalledBindings(bindings vswitch.Bindings) {
 	s.updateHealth(func() { s.installedBindings = bindings })
+	wait.Signal(s.maintenanceSignal)
 }
 
 // forgetInstalledBindings makes every port unusable until the table has been written again.

@@ -67,7 +67,8 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 		return observed
 	}
 	if isOwned && !hasOutage {
-		if err := errors.Join(s.repairSettings(database, bridge), s.applyChanges(database, planMappings(database, bridge, s.config.BridgeMappings))); err != nil {
+		if err := errors.Join(s.repairSettings(database, bridge), s.applyChanges(database, planMappings(database, bridge, s.config.BridgeMappings)),
+			s.markInterfaces(database, bridge)); err != nil {
 			observed.addProblem(vswitch.ScopeSetup, "%v", err)
 		}
 	}
@@ -109,7 +110,7 @@ func (s *Switch) examineSettings(database *database, bridge *bridgeRow, isOwned 
 	observed.interfaces = database.listInterfaces(bridge)
 	observed.problems = append(observed.problems, listForeignSettingProblems(database, bridge)...)
 	flushing := planFlushingSettings(bridge)
-	for _, change := range slices.Concat(planProtocol(bridge), flushing, planSettings(bridge, observed.interfaces), planMappings(database, bridge, s.config.BridgeMappings)) {
+	for _, change := range slices.Concat(planProtocol(bridge), flushing, planSettings(bridge, observed.interfaces), planMappings(database, bridge, s.config.BridgeMappings), planMarks(observed.interfaces, nil)) {
 		observed.setupChanges = append(observed.setupChanges, change.description)
 	}
 	for _, change := range flushing {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -104,4 +105,42 @@ func (f *fixture) requireNoWriteWithBinding(portID string, number uint32) {
 	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		require.False(f.t, f.isConnected() && f.GetBindings()[entry.HashPortName(portID)] == number, "the flows of %s would apply to another port's interface", portID)
 	}
+}
+
+func TestTableThatWasCompiledBeforeARenumberingIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.addInterface(4, "red", "up")
+	stall := f.reopenBehindDatabaseProxy()
+	compile := func() []flow.Flow {
+		return []flow.Flow{flow.NewPortInput(1, f.GetBindings()[entry.HashPortName("red")])}
+	}
+	outdated := compile()
+	stall.Lock()
+	resume := sync.OnceFunc(stall.Unlock)
+	defer resume()
+	f.host.KillSwitch()
+	ovstest.WaitUntil(t, "the switch is disconnected", func() bool { return !f.isConnected() })
+	f.host.MustRun(t, "ovs-vsctl --no-wait set Interface vif4 ofport_request=5 -- add-port br-int vif0 -- set Interface vif0 type=dummy ofport_request=4")
+	require.NoError(t, f.host.StartSwitch())
+	f.host.MustRun(t, "ovs-vsctl wait-until Interface vif4 ofport=5")
+	resume()
+	ovstest.WaitUntil(t, "the switch is connected", f.isConnected)
+	_, err := f.Synchronize(newFence(1, 1), outdated, vswitch.Fenced)
+	require.ErrorContains(t, err, "an earlier ovs-vswitchd")
+	f.synchronizeTable(newFence(1, 1), compile())
+}
+
+func TestInterfaceIsMarkedOnlyAfterItsFlowsAreInstalled(t *testing.T) {
+	t.Parallel()
+	f := newOwnedFixture(t, newRequirements(1, 1))
+	f.addInterface(4, "port-1", "up")
+	f.waitForOutput("ovs-vsctl get Interface vif4 bfd", "enable")
+	f.SetInstalledBindings(f.GetBindings())
+	f.host.MustRun(t, "ovs-vsctl del-port vif4 -- add-port br-int vif4 -- set Interface vif4 type=dummy external_ids:iface-id=port-2")
+	ovstest.WaitUntil(t, "port-2 has the number", func() bool { return f.GetBindings()[entry.HashPortName("port-2")] == 4 })
+	require.Equal(t, []uint16{1, 2}, f.Inspect(newRequirements(1, 1)).UnusableSlots)
+	require.Equal(t, "{}\n", f.host.MustRun(t, "ovs-vsctl get Interface vif4 bfd"))
+	f.SetInstalledBindings(f.GetBindings())
+	require.Equal(t, []uint16{1}, f.Inspect(newRequirements(1, 1)).UnusableSlots)
 }

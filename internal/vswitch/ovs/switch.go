@@ -62,7 +62,9 @@ type Switch struct {
 	bindings atomic.Pointer[vswitch.Bindings]
 	// boundInterfaces is stored after bindings, so it is never newer.
 	boundInterfaces atomic.Pointer[map[uint32]*interfaceRow]
-	database        atomic.Pointer[database]
+	// hasLostBinding means that a binding has ended while there was no link. It fails one Synchronize, whose table may still have it.
+	hasLostBinding atomic.Bool
+	database       atomic.Pointer[database]
 	// bridgePin is the last known content of the bridge's external_ids.
 	bridgePin atomic.Pointer[pin]
 	origin    atomic.Pointer[foreignOrigin]
@@ -95,6 +97,7 @@ type Switch struct {
 
 	maintenance       maintenance
 	maintenanceSignal chan struct{}
+	markMutex         sync.Mutex
 	// healthMutex guards the next six fields, from which health is computed.
 	healthMutex      sync.Mutex
 	requirements     vswitch.Requirements

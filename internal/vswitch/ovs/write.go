@@ -12,6 +12,7 @@ import (
 
 var (
 	errDisconnected     = errors.New("not connected to ovs-vswitchd")
+	errOutdatedBindings = errors.New("the table may have been compiled for the OpenFlow ports of an earlier ovs-vswitchd")
 	errNeedsSynchronize = errors.New("the table may have lost flows and must be synchronized first")
 )
 
@@ -58,9 +59,16 @@ func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswi
 	if err := s.checkWrite(fence, mode); err != nil {
 		return vswitch.Difference{}, err
 	}
+	if mode != vswitch.DryRun && s.hasLostBinding.Swap(false) {
+		s.requestReadBack()
+		return vswitch.Difference{}, errOutdatedBindings
+	}
 	current, err := s.readTable()
 	if err == nil {
 		err = s.checkOrigin(mode)
+	}
+	if err == nil && mode == vswitch.Adopt {
+		err = s.markBeforeAdoption()
 	}
 	if err == nil {
 		current, err = s.secureBridge(current, mode)
