@@ -19,6 +19,8 @@ type attachedInterface struct {
 	// peerBridge is the bridge of a patch port's peer, and endpoints are those that the patch port leads to.
 	peerBridge string
 	endpoints  []attachedInterface
+	// isIsolated means that this port and another one of its bridge are protected.
+	isIsolated bool
 	// idleLinuxBridge is the Linux bridge to which the interface leads, if that has no other device that is up.
 	idleLinuxBridge string
 	// isLinkStateOld means that ovs-vswitchd has not written LinkState since ovsdb-server started.
@@ -147,7 +149,7 @@ func (row attachedInterface) explainDefect(blockedPorts []uint32) string {
 		return fmt.Sprintf("interface %s is down", row.Name)
 	case slices.Contains(blockedPorts, row.getNumber()):
 		return fmt.Sprintf("interface %s has the OpenFlow flag no-receive or no-forward", row.Name)
-	case row.port.IsProtected:
+	case row.isIsolated:
 		return fmt.Sprintf("interface %s has protected=true, which blocks its traffic with other protected ports", row.Name)
 	}
 	return row.explainMissingGuest()

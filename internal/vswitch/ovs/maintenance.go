@@ -108,7 +108,7 @@ func (s *Switch) examineSettings(database *database, bridge *bridgeRow, isOwned 
 		bridge = repaired
 	}
 	observed.interfaces = database.listInterfaces(bridge)
-	observed.problems = append(observed.problems, listForeignSettingProblems(database, bridge)...)
+	observed.problems = append(observed.problems, listForeignSettingProblems(database, bridge, s.getRequirements().Peers)...)
 	flushing := planFlushingSettings(bridge)
 	for _, change := range slices.Concat(planProtocol(bridge), flushing, planSettings(bridge, observed.interfaces), planMappings(database, bridge, s.config.BridgeMappings), planMarks(observed.interfaces, nil)) {
 		observed.setupChanges = append(observed.setupChanges, change.description)

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"strconv"
 
 	"github.com/ovn-org/libovsdb/ovsdb"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -155,10 +157,17 @@ func planTunnel(bridge *bridgeRow, interfaces []attachedInterface) []settingChan
 }
 
 // listForeignSettingProblems reports the settings outside the bridge, which the agent does not own.
-func listForeignSettingProblems(database *database, own *bridgeRow) (problems []vswitch.Problem) {
+func listForeignSettingProblems(database *database, own *bridgeRow, peers []entry.Prefix) (problems []vswitch.Problem) {
 	for _, row := range database.listAllInterfaces() {
 		if row.bridge.Name != own.Name && row.bridge.getDatapathType() == own.getDatapathType() && row.capturesTunnelTraffic() {
-			problems = append(problems, newProblem(vswitch.ScopeTunnel, "Geneve port %s of bridge %s captures tunnel traffic on UDP port %d", row.Name, row.bridge.Name, tunnelUDPPort))
+			// A port with a fixed remote_ip captures only the packets from that address.
+			scope := vswitch.ScopeTunnel
+			if remote, err := netip.ParseAddr(row.Options["remote_ip"]); err == nil && len(peers) > 0 && !slices.ContainsFunc(peers, func(prefix entry.Prefix) bool {
+				return remote.Is4() && prefix.Contains(entry.NewIP(remote))
+			}) {
+				scope = vswitch.ScopeSetup
+			}
+			problems = append(problems, newProblem(scope, "Geneve port %s of bridge %s captures tunnel traffic on UDP port %d", row.Name, row.bridge.Name, tunnelUDPPort))
 		}
 	}
 	return problems

@@ -186,7 +186,7 @@ func TestUnrepairableDefectsAreReported(t *testing.T) {
 	}{
 		{"ovs-appctl netdev-dummy/set-admin-state vif down", "ovs-appctl netdev-dummy/set-admin-state vif up", vswitch.ScopePort, "interface vif is down"},
 		{"ovs-vsctl set Interface vif type=absent", "ovs-vsctl set Interface vif type=dummy", vswitch.ScopePort, "interface vif is in error"},
-		{"ovs-vsctl set Port vif protected=true", "ovs-vsctl set Port vif protected=false", vswitch.ScopePort, "protected=true"},
+		{"ovs-vsctl set Port vif protected=true -- add-port br-int other protected=true -- set Interface other type=dummy", "ovs-vsctl set Port vif protected=false", vswitch.ScopePort, "protected=true"},
 		{"ovs-ofctl mod-port br-int vif no-forward", "ovs-ofctl mod-port br-int vif forward", vswitch.ScopePort, "no-forward"},
 		{"ovs-ofctl mod-port br-int 65000 no-receive", "ovs-ofctl mod-port br-int 65000 receive", vswitch.ScopeTunnel, "no-receive"},
 		{"ovs-vsctl add-br br-tun -- set Bridge br-tun datapath_type=dummy -- add-port br-tun peer -- set Interface peer type=geneve options:remote_ip=192.0.2.1",

@@ -35,17 +35,20 @@ func (d *database) listInterfaces(bridge *bridgeRow) []attachedInterface {
 	}
 	interfaces := byBridge[bridge.Name]
 	for index := range interfaces {
-		patch := &interfaces[index]
-		if !patch.isPatch() {
+		attached := &interfaces[index]
+		attached.isIsolated = attached.port.IsProtected && slices.ContainsFunc(interfaces, func(other attachedInterface) bool {
+			return other.port.IsProtected && other.port != attached.port
+		})
+		if !attached.isPatch() {
 			continue
 		}
-		patch.peerBridge = bridgeNames[patch.Options["peer"]]
-		for reached, next := []string{bridge.Name, patch.peerBridge}, 1; next < len(reached) && reached[next] != bridge.Name; next++ {
+		attached.peerBridge = bridgeNames[attached.Options["peer"]]
+		for reached, next := []string{bridge.Name, attached.peerBridge}, 1; next < len(reached) && reached[next] != bridge.Name; next++ {
 			for _, row := range byBridge[reached[next]] {
 				if peerBridge := bridgeNames[row.Options["peer"]]; row.isPatch() && !slices.Contains(reached, peerBridge) {
 					reached = append(reached, peerBridge)
 				} else if row.isEndpoint() {
-					patch.endpoints = append(patch.endpoints, row)
+					attached.endpoints = append(attached.endpoints, row)
 				}
 			}
 		}

@@ -64,3 +64,17 @@ func TestFlowRestoreWaitCountsOnlyWhileItHasAnEffect(t *testing.T) {
 	f.host.MustRun(t, "ovs-vsctl remove Open_vSwitch . other_config flow-restore-wait")
 	f.waitUntilHealthy()
 }
+
+func TestSettingsThatBlockNoTrafficStopNoPort(t *testing.T) {
+	t.Parallel()
+	requirements := newRequirements(1)
+	requirements.Peers = []entry.Prefix{{IP: 0xc0000200, Length: 28}}
+	f := newOwnedFixture(t, requirements)
+	f.host.MustRun(t, `ovs-vsctl add-port br-int vif protected=true -- set Interface vif type=dummy external_ids:iface-id=port-1
+		-- add-br br-tun -- set Bridge br-tun datapath_type=dummy -- add-port br-tun peer -- set Interface peer type=geneve options:remote_ip=192.0.2.99`)
+	f.waitForProblem(vswitch.ScopeSetup, "Geneve port peer of bridge br-tun")
+	f.waitUntilPortsAreUsable()
+	require.Len(t, f.GetHealth().Problems, 1)
+	f.host.MustRun(t, "ovs-vsctl set Interface peer options:remote_ip=192.0.2.9")
+	f.waitForProblem(vswitch.ScopeTunnel, "Geneve port peer of bridge br-tun")
+}
