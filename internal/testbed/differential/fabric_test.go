@@ -149,6 +149,12 @@ func (f *fabric) sendPacket(v vif, p packet) error {
 	return nil
 }
 
+// isMarkFrame reports whether frame is the BFD packet that the switch sends when the agent marks an interface. No generated packet has its addresses.
+func isMarkFrame(frame []byte) bool {
+	const length, destinationMAC, addresses, port = 66, "\x00\x23\x20\x00\x00\x01", "\xa9\xfe\x01\x01\xa9\xfe\x01\x00", "\x0e\xc8"
+	return len(frame) == length && string(frame[:6]) == destinationMAC && string(frame[26:34]) == addresses && string(frame[36:38]) == port
+}
+
 // receiveFrames returns the frames that are queued at the VM interfaces, the sentinels' excepted.
 func (f *fabric) receiveFrames() (deliveries []delivery) {
 	for v, descriptor := range f.taps {
@@ -158,6 +164,9 @@ func (f *fabric) receiveFrames() (deliveries []delivery) {
 				break
 			}
 			require.NoError(f.t, err)
+			if v.index != uplinkIndex && isMarkFrame(f.buffer[:size]) {
+				continue
+			}
 			if v.index != uplinkIndex || !f.handleUplinkARP(v, f.buffer[:size]) {
 				deliveries = append(deliveries, delivery{v, string(f.buffer[:size])})
 			}
