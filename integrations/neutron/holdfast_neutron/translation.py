@@ -16,7 +16,8 @@ from holdfast_neutron.client import JSON
 from holdfast_neutron.errors import UnsupportedError
 
 DEFAULT_TENANT = "neutron"
-MIN_MTU = 576
+DEFAULT_PREFIX = "0.0.0.0/0"
+MIN_MTU, MAX_MTU = 576, 65535
 MAX_CIDRS = MAX_PORT_IPS = MAX_ADDRESS_PAIRS = 256
 MAX_PORT_GROUPS = 32
 MAX_DNS_SERVERS = 8
@@ -48,6 +49,12 @@ def parse_unicast_prefix(field_name: str, text: str) -> ipaddress.IPv4Network:
     return prefix
 
 
+def parse_mac(field_name: str, text: str) -> str:
+    if int(text[:2], 16) & 1 or text == "00:00:00:00:00:00":
+        raise UnsupportedError("zero and multicast MAC addresses", f"{field_name} is {text}")
+    return text.lower()
+
+
 def check_count(field_name: str, elements: Sized, limit: int) -> None:
     if len(elements) > limit:
         raise UnsupportedError(f"more than {limit} {field_name}", f"the request results in {len(elements)}")
@@ -64,19 +71,16 @@ def translate_routes(field_name: str, routes: Iterable[records.Route]) -> list[J
 
 
 def translate_network(network: records.Network) -> JSON:
+    if not MIN_MTU <= network.mtu <= MAX_MTU:
+        raise UnsupportedError(f"an MTU outside {MIN_MTU} to {MAX_MTU}", f"mtu is {network.mtu}")
     check_count("subnets in a network", network.subnets, MAX_CIDRS)
     prefixes = sorted(parse_unicast_prefix("cidr", subnet.cidr) for subnet in network.subnets)
     # Neutron's policy decides which projects may create ports, and lets an administrator do so in any network.
     fields: JSON = {"tenant": get_tenant(network.project_id), "cidrs": [str(prefix) for prefix in prefixes], "shared": True}
     if provider := translate_segments(network.segments):
         fields["provider"] = provider
-    options = [translate_subnet_options(network, subnet, prefixes) for subnet in network.subnets]
-    if any(other != options[0] for other in options):
-        detail = f"the subnets of network {network.id} must have equal enable_dhcp, gateway_ip, dns_nameservers and host_routes"
-        raise UnsupportedError("subnets with their own options", detail)
-    if options and options[0] is not None:
-        fields["dhcp"] = options[0]
-    return fields
+    subnets = [translate_subnet(network, subnet, prefixes) for subnet in network.subnets]
+    return fields | {"mtu": network.mtu, "subnets": sorted(subnets, key=lambda subnet: subnet["cidr"])}
 
 
 def translate_segments(segments: list[records.Segment]) -> JSON | None:
@@ -90,14 +94,14 @@ def translate_segments(segments: list[records.Segment]) -> JSON | None:
     return {"physical_network": physical_network, "vlan": segmentation_id or 0}
 
 
-def translate_subnet_options(
-    network: records.Network, subnet: records.Subnet, prefixes: list[ipaddress.IPv4Network]
-) -> JSON | None:
-    # The packets of floating IPs follow dhcp.gateway and dhcp.routes of the external network.
-    if not subnet.enable_dhcp and not (network.is_external and network.is_provider):
-        return None
-    if network.mtu < MIN_MTU:
-        raise UnsupportedError(f"DHCP with an MTU below {MIN_MTU}", f"mtu is {network.mtu}")
+def translate_subnet(network: records.Network, subnet: records.Subnet, prefixes: list[ipaddress.IPv4Network]) -> JSON:
+    fields: JSON = {"cidr": str(parse_prefix("cidr", subnet.cidr))}
+    # The packets of floating IPs follow dhcp.gateway and dhcp.routes of their subnet.
+    needs_options = subnet.enable_dhcp or (network.is_external and network.is_provider)
+    return fields | ({"dhcp": translate_dhcp_options(subnet, prefixes)} if needs_options else {})
+
+
+def translate_dhcp_options(subnet: records.Subnet, prefixes: list[ipaddress.IPv4Network]) -> JSON:
     # 0.0.0.0 is Neutron's notation for no server.
     dns_servers = [address for address in subnet.dns_nameservers if address != "0.0.0.0"]
     for address in dns_servers:
@@ -112,7 +116,10 @@ def translate_subnet_options(
         if next_hop and not is_host_address(next_hop, prefixes):
             raise UnsupportedError("next hops that are no host address of the network's subnets", f"{field_name} is {next_hop}")
     routes = translate_routes("host_routes", subnet.host_routes)
-    return {"gateway": subnet.gateway_ip or "", "dns_servers": dns_servers, "mtu": network.mtu, "routes": routes}
+    # A host route for 0.0.0.0/0 replaces the gateway.
+    gateway = next((route["next_hop"] for route in routes if route["destination"] == DEFAULT_PREFIX), subnet.gateway_ip or "")
+    routes = [route for route in routes if route["destination"] != DEFAULT_PREFIX]
+    return {"gateway": gateway, "dns_servers": dns_servers, "routes": routes}
 
 
 def is_host_address(text: str, prefixes: Iterable[ipaddress.IPv4Network]) -> bool:
@@ -127,7 +134,11 @@ def translate_port(port: records.Port) -> JSON | None:
     if port.device_owner in ROUTING_DEVICE_OWNERS:
         return None
     check_count("fixed_ips", port.ip_addresses, MAX_PORT_IPS)
-    fields: JSON = {"network": port.network_id, "mac": port.mac_address.lower(), "ips": sorted(port.ip_addresses)}
+    fields: JSON = {
+        "network": port.network_id,
+        "mac": parse_mac("mac_address", port.mac_address),
+        "ips": sorted(port.ip_addresses),
+    }
     return fields | translate_port_security(port) | translate_binding(port)
 
 
@@ -156,9 +167,7 @@ def translate_port_security(port: records.Port) -> JSON:
 def translate_address_pairs(port: records.Port) -> list[JSON]:
     pairs = set()
     for pair in port.address_pairs:
-        mac = pair.mac_address.lower()
-        if int(mac[:2], 16) & 1:
-            raise UnsupportedError("multicast source addresses", f"a mac_address of allowed_address_pairs is {mac}")
+        mac = parse_mac("a mac_address of allowed_address_pairs", pair.mac_address)
         prefix = parse_unicast_prefix("an ip_address of allowed_address_pairs", pair.ip_address)
         pairs.add((str(prefix), "" if mac == port.mac_address.lower() else mac))
     return [{"cidr": cidr, "mac": mac} for cidr, mac in sorted(pairs)]
@@ -218,7 +227,7 @@ def translate_router(router: records.Router) -> JSON:
     if not router.admin_state_up:
         return fields
     # A router has one MAC in a network: that of its oldest port there.
-    macs = {interface.network_id: interface.mac_address.lower() for interface in reversed(router.interfaces)}
+    macs = {interface.network_id: parse_mac("mac_address", interface.mac_address) for interface in reversed(router.interfaces)}
     interfaces = [
         {"network": interface.network_id, "ip": interface.ip_address, "mac": macs[interface.network_id]}
         for interface in router.interfaces

@@ -8,10 +8,12 @@ import os
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
 import tempest
 import urllib3
 
+from holdfast_neutron import tables
 from testbed.cloud import Cloud
 from testbed.hypervisor import PHYSICAL_CIDR, PHYSICAL_NETWORK
 from testbed.neutron_server import NeutronServer
@@ -115,19 +117,22 @@ def write_tempest_configuration(directory):
     aliases = [extension["alias"] for extension in call_api("GET", f"{NEUTRON_URL}/v2.0/extensions", token=token)["extensions"]]
     values = {"keystone_url": KEYSTONE_URL, "public_network_id": network_id, "extensions": ",".join(aliases)}
     (directory / "tempest.conf").write_text(TEMPEST_CONFIGURATION.format(directory=directory, **values))
-    (directory / ".stestr.conf").write_text(
-        f"[DEFAULT]\ntest_path={tempest.__path__[0]}/test_discover\ngroup_regex=([^\\.]*\\.)*\n"
-    )
+    package = Path(tempest.__path__[0])
+    discovery = f"test_path={package}/test_discover\ntop_dir={package.parent}"
+    (directory / ".stestr.conf").write_text(f"[DEFAULT]\n{discovery}\ngroup_regex=([^\\.]*\\.)*\n")
 
 
 def test_no_drift_after_tempest():
     cloud, directory = Cloud(start_keystone_and_neutron), get_directory("tempest")
     write_tempest_configuration(directory)
     run_command("stestr init", cwd=directory)
+    cloud.wait_until_idle()
+    initial_version = int(cloud.get_variable(tables.FENCE_VERSION))
     regex = os.environ.get("TEMPEST_REGEX", r"^tempest\.api\.network")
     command = ["tempest", "run", "--config-file", "tempest.conf", "--regex", regex, "--concurrency", "2"]
     # Tempest reports its own failures. Those of unsupported features are expected.
     subprocess.run(command, cwd=directory, env=os.environ | {"PYTHON": sys.executable}, check=False)
+    assert int(cloud.get_variable(tables.FENCE_VERSION)) > initial_version, "Tempest has changed nothing"
     cloud.assert_no_drift()
     # Tempest deletes what it creates, so the comparison alone would miss a rejected write.
     log_lines = (get_directory("logs") / f"{cloud.neutron.name}.log").read_text().splitlines()

@@ -85,3 +85,13 @@ def test_groups_separate_projects_until_port_security_is_off(cloud, neutron, pro
         neutron.update_resource(kind, resource, admin_state_up=True)
         neutron.wait_for_status("port", visitor.port, "ACTIVE")
         owner.wait_for_ping(visitor.address)
+
+
+def test_second_subnet_has_its_own_gateway_and_the_networks_mtu(cloud, project):
+    network, router = project.create_resource("network", mtu=1300), project.create_resource("router")
+    subnets = [project.create_subnet(cidr, network) for cidr in ("10.0.1.0/24", "10.0.2.0/24")]
+    project.add_interface(router, subnet_id=subnets[1]["id"])
+    guest = project.boot_guest(subnets[1], cloud.hypervisors[0], fixed_ips=[{"subnet_id": subnets[1]["id"]}])
+    assert "default via 10.0.2.1 " in guest.run_command("ip route").stdout
+    assert "mtu 1300" in guest.run_command("ip link show eth0").stdout
+    guest.wait_for_ping("10.0.2.1")

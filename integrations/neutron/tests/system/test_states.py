@@ -18,7 +18,6 @@ def test_unsupported_subnets(neutron, project):
     assert_refused("support IPv6: cidr is 2001:db8::/64", project.create_subnet, "2001:db8::/64", network, ip_version=6)
     assert_refused("gateway_ip is 10.8.0.1", project.create_subnet, "10.0.1.0/24", network, gateway_ip="10.8.0.1")
     subnet = project.create_subnet("10.0.1.0/24", network)
-    assert_refused("subnets with their own options", project.create_subnet, "10.0.2.0/24", network)
     assert_refused("mtu is 500", neutron.update_resource, "network", network, mtu=500)
     routes = [{"destination": "10.9.0.0/16", "nexthop": "0.0.0.0"}]
     assert_refused("host_routes is 0.0.0.0", neutron.update_resource, "subnet", subnet, host_routes=routes)
@@ -92,10 +91,11 @@ def test_every_update_reaches_holdfast(cloud, neutron, project):
     update_and_compare("subnet", subnet, dns_nameservers=["192.0.2.54", "192.0.2.53"])
     update_and_compare("subnet", subnet, host_routes=[{"destination": "10.9.0.0/16", "nexthop": "10.0.1.9"}])
     update_and_compare("network", network, mtu=1400)
-    assert cloud.cluster.find_resource("network", network["id"])["dhcp"] == {
+    resource = cloud.cluster.find_resource("network", network["id"])
+    assert resource["mtu"] == 1400
+    assert resource["subnets"][0]["dhcp"] == {
         "gateway": "10.0.1.1",
         "dns_servers": ["192.0.2.54", "192.0.2.53"],
-        "mtu": 1400,
         "routes": [{"destination": "10.9.0.0/16", "next_hop": "10.0.1.9"}],
     }
     update_and_compare("subnet", subnet, host_routes=[])

@@ -56,18 +56,33 @@ def test_network_has_the_options_of_its_subnet():
         "tenant": "acme",
         "cidrs": ["10.0.1.0/24"],
         "shared": True,
-        "dhcp": {
-            "gateway": "10.0.1.1",
-            "dns_servers": ["192.0.2.54", "192.0.2.53"],
-            "mtu": 1400,
-            "routes": [{"destination": "10.9.0.0/16", "next_hop": "10.0.1.9"}],
-        },
+        "mtu": 1400,
+        "subnets": [
+            {
+                "cidr": "10.0.1.0/24",
+                "dhcp": {
+                    "gateway": "10.0.1.1",
+                    "dns_servers": ["192.0.2.54", "192.0.2.53"],
+                    "routes": [{"destination": "10.9.0.0/16", "next_hop": "10.0.1.9"}],
+                },
+            }
+        ],
     }
 
 
-def test_subnets_may_share_their_options():
-    fields = translation.translate_network(create_network(create_subnet(cidr="10.0.2.0/24"), create_subnet()))
-    assert (fields["cidrs"], fields["dhcp"]["gateway"]) == (["10.0.1.0/24", "10.0.2.0/24"], "10.0.1.1")
+def test_default_host_route_replaces_the_gateway():
+    fields = translation.translate_network(create_network(create_subnet(host_routes=[Route("0.0.0.0/0", "10.0.1.9")])))
+    assert fields["subnets"][0]["dhcp"] == {"gateway": "10.0.1.9", "dns_servers": [], "routes": []}
+
+
+def test_each_subnet_has_its_own_options():
+    subnets = [
+        create_subnet(cidr="10.0.3.0/24", enable_dhcp=False),
+        create_subnet(cidr="10.0.2.0/24", gateway_ip=None),
+        create_subnet(),
+    ]
+    fields = translation.translate_network(create_network(*subnets))
+    assert [subnet.get("dhcp", {}).get("gateway") for subnet in fields["subnets"]] == ["10.0.1.1", "", None]
 
 
 @pytest.mark.parametrize(("is_external", "has_dhcp"), [(False, False), (True, True)])
@@ -76,7 +91,7 @@ def test_only_an_external_network_keeps_its_gateway_without_dhcp(is_external, ha
         create_subnet(enable_dhcp=False), segments=[Segment("vlan", "internet", 100)], is_external=is_external
     )
     fields = translation.translate_network(network)
-    assert (fields["provider"], "dhcp" in fields) == ({"physical_network": "internet", "vlan": 100}, has_dhcp)
+    assert (fields["provider"], "dhcp" in fields["subnets"][0]) == ({"physical_network": "internet", "vlan": 100}, has_dhcp)
 
 
 @pytest.mark.parametrize(
@@ -92,7 +107,7 @@ def test_only_an_external_network_keeps_its_gateway_without_dhcp(is_external, ha
             create_network(create_subnet(host_routes=[Route(f"10.9.{octet}.0/24", "10.0.1.9") for octet in range(25)])),
             "more than 24",
         ),
-        (create_network(create_subnet(), create_subnet(cidr="10.0.2.0/24", enable_dhcp=False)), "own options"),
+        (create_network(mtu=575), "mtu is 575"),
     ],
 )
 def test_unsupported_network(network, message):
