@@ -85,7 +85,6 @@ func (s *session) newHello() *protocol.Hello {
 
 // finish follows the link's last read. Afterwards nothing that it delivered can be applied any more.
 func (s *session) finish(reason error) {
-	defer close(s.finished)
 	<-s.started
 	a := s.agent
 	if s.receiver != nil {
@@ -102,12 +101,13 @@ func (s *session) finish(reason error) {
 		a.updateStatus(func(status *Status) { status.Abandoned = s.controller.Name })
 		s.countSnapshot()
 	}
-	if a.lifetime.Err() == nil {
-		a.config.Logger.Info("left the controller", "controller", s.controller.Name, "reason", reason)
-	}
 	if errors.Is(reason, reconcile.ErrIncomplete) {
 		a.config.Logger.Warn("requesting a full snapshot", "error", reason)
 		a.needsFullSnapshot = true
+	}
+	close(s.finished) // The next Hello does not wait for the log.
+	if a.lifetime.Err() == nil {
+		a.config.Logger.Info("left the controller", "controller", s.controller.Name, "reason", reason)
 	}
 }
 

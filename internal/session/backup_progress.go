@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ const (
 	maxBackupSlowdown = 4
 	// backupRetention is how long a backup keeps a change that its master has reported as sent. It covers a heavy tenant's interval and a repair.
 	backupRetention = 60 * time.Millisecond
+	// Each check collects the changes of minCollectedCount bindings, and of 1/collectionDivisor of the others. Under load
+	// a binding then waits half of backupRetention. Collecting each change at once would occupy Server.mutex.
+	minCollectedCount, collectionDivisor = 16, 16
 	// largeBackupRate bounds the bytes per second of the large changes that the backups keep.
 	largeBackupRate, largeBackupBurst = 16 << 20, 4 << 20
 	// backupFeatureVersion is active only once every controller reports its progress.
@@ -188,13 +192,13 @@ func (srv *Server) updateMasters(now time.Time) (isPending bool) {
 	if srv.config.Tuning.BackupPolicy != BackupFixed {
 		s.threshold = backup.ComputeThreshold(masters, now)
 	}
-	for _, b := range s.uncollected {
+	collectedCount := min(len(s.uncollected), len(s.uncollected)/collectionDivisor+minCollectedCount)
+	for _, b := range s.uncollected[:collectedCount] {
 		if b.isUncollected = false; b.subscriber != nil {
 			b.collectChanges(now)
 		}
 	}
-	clear(s.uncollected)
-	s.uncollected = s.uncollected[:0]
+	s.uncollected = slices.Delete(s.uncollected, 0, collectedCount)
 	return isPending
 }
 

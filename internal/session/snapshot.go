@@ -56,11 +56,13 @@ func (r *round) startSnapshot(c *connection) {
 // takeSnapshot returns the view at the current version, which is at least c's
 // epoch, or nil if the session has ended. It is called when the transfer starts.
 func (srv *Server) takeSnapshot(c *connection) *transferContent {
-	var taken takenSnapshot
-	c.accessSnapshot(func() { taken = c.beginStreaming() })
-	if taken.begin == nil {
+	srv.mutex.LockWithPriority() // The caller occupies one of a few turns.
+	if c.state != stateSnapshot {
+		srv.mutex.Unlock()
 		return nil
 	}
+	taken := c.beginStreaming()
+	srv.mutex.Unlock()
 	return c.encodeSnapshot(taken)
 }
 

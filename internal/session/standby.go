@@ -27,13 +27,22 @@ func (srv *Server) SetSuspects(suspects []*protocol.Suspect, detectsFailures boo
 		return
 	}
 	var standbys []*connection
-	srv.mutex.Lock()
+	srv.mutex.LockWithPriority()
 	for _, c := range srv.sender.connections {
 		if c.state == stateStandby {
 			standbys = append(standbys, c)
 		}
 	}
 	srv.mutex.Unlock()
+	// A failover starts with these writes, which take 15 µs each.
+	var writers sync.WaitGroup
+	for part := range slices.Chunk(standbys, max(maxRoundSize, len(standbys)/maxWriterCount+1)) {
+		writers.Go(func() { srv.pushVerdicts(part, previous, current) })
+	}
+	writers.Wait()
+}
+
+func (srv *Server) pushVerdicts(standbys []*connection, previous, current *protocol.Status) {
 	for _, c := range standbys {
 		c.standby.mutex.Lock()
 		// An agent that stays with a failing master also needs the verdict on its backup.

@@ -8,7 +8,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 	"github.com/nalora-cloud/holdfast/internal/transport/tcpinfo"
-	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
 const (
@@ -36,19 +35,14 @@ func (srv *Server) sendSnapshot(c *connection) {
 
 // takeLargeDelta returns all of c's queued changes, or nil if the session has ended.
 func (srv *Server) takeLargeDelta(c *connection) *transferContent {
-	var changes view.Changes
-	var baseVersion uint64
-	isStreaming := false
-	srv.mutex.Run(func() {
-		isStreaming = c.state == stateStreaming
-		if isStreaming {
-			changes, baseVersion = srv.store.TakeChanges(c.subscriber, nil), c.sentVersion
-			c.sentVersion = changes.Version
-		}
-	})
-	if !isStreaming {
+	srv.mutex.LockWithPriority() // The caller occupies one of a few turns.
+	if c.state != stateStreaming {
+		srv.mutex.Unlock()
 		return nil
 	}
+	changes, baseVersion := srv.store.TakeChanges(c.subscriber, nil), c.sentVersion
+	c.sentVersion = changes.Version
+	srv.mutex.Unlock()
 	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, changes.Version)
 	return &transferContent{chunks: changes.Compact().Chunks, last: c.appendDeltaFrame(nil, baseVersion, changes)}
 }
