@@ -36,3 +36,39 @@ Light and heavy tenants, the two debts and the fair queue stay. docs/api.md has 
 
 A wrong guess: a `retry_after_ms` of 100 instead of 250 would let a released backlog in sooner. A full queue takes 200 to 500 ms to drain, so the earlier retries could only be refused again.
 
+## First measurement: the floods got worse
+
+`holdfast bench --profile nalora --agent-fraction 0.2 --scenario steady --duration 12s --bulk-load PART` on a quiet machine of 32 cores, with at most 0.3 cores stolen. No run had a violation. Figures are p50 / p99 in ms. The `flood` rows alternate three runs each on the same sender and log. The others are single runs, two at a time on 16 cores each.
+
+| Load | Other tenants | The large tenant |
+|---|---|---|
+| None | 3.4 / 7.4 | |
+| `churn`: 10,000 ports, 1,000 single changes/s | 5.9 / 19.0 | 41.6 / 52.7 |
+| The same with `crash-leader` | 7.2 / 27.5; 23.4 after the crash | 42.3 / 61.4 |
+| `launch`: 20,000 ports in 20 s | 6.9 / 54 | 40.6 / 103 |
+| 40 tenants of 1,000 ports, 100 changes/s each, reusing addresses at once | 13 / 55 | 19 / 81 |
+| 5,000 changes of a 10,000-port tenant, released at once | 3.7 / 447 | 838 / 2,465 |
+| `transaction` | 3.8 / 25 | 370 / 528 |
+| `both` | 3.6 / 702 | 1,090 / 1,338 |
+| `flood`, constant rates | p99 35, 21, 16 | |
+| `flood`, with the design above and 512 entries per unit | **p99 136 and 140**; the third figure was lost | 3,000 to 3,800 changes/s more than with constant rates |
+
+- In `churn` the rate never fell, so admission delayed nothing. The tenant's 40 ms are the sender's interval.
+- **The flood was a regression.** Its rate reached 100,000 to 236,000 units/s, about 6,000 changes/s and more, before the 90th percentile of the switches showed anything. That percentile then jumped to two or three times its limit, every 4 s. Another tenant's change waits for the slowest of up to 740 switches, so it suffers long before a tenth of them lag. The simulation had one queue for all switches, and could not show this.
+
+## The slowest switches
+
+Three changes followed together, so their separate gains are not known:
+
+- An entry weighs four times as much, so the initial rate is 2,300 such changes a second. Above 4,000 switches the charge does not grow, so a tenant in a larger fleet gets the same.
+- While the 99th percentile of the switches lags, the rate returns to its initial value and does not grow. It does not fall below it: a few broken hosts must not throttle a tenant, and `churn`, which needs 45,000, makes some switches slow itself. A tenant that was once held below its demand would then never recover.
+- Work that is mostly the switches' grows by 10% per sample and not 25%.
+
+The higher weight halved a steady tenant's distance from the rate, and half a second of shortage then delayed it by 74 ms in the simulation. A shortage that begins while the heavy tenants are well below their rate now leaves them their demand for 1.2 s.
+
+## What stands in the way
+
+- **Other tenants' p99 beside `churn` is 2.6 times that without it; the target is 1.5.** Admission delays nothing there. Of the slowest 199 changes, 74 were last in `receive` and 54 in `write`. The likely cause is the tenant's view, about 40,000 flows, which enters or leaves a switch in one batch for one change in twelve. That needs sliced views, not a lower rate.
+- **`both` misses 30 ms,** with `receive` at 662 ms: one transaction rewrites thousands of flows on nearly every switch, in order. Admission cannot divide an atomic transaction.
+- **A flood's first 40 ms** start 10,000 goroutines in the benchmark's own process, on the other tenants' client. With constant rates, 187 to 196 of the slowest 199 changes were last in `schedule` or `client`.
+- A controller without sessions knows only the median of the others' 90th percentiles, once a second.
