@@ -20,7 +20,7 @@ const (
 )
 
 func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.Requirements) {
-	tenants := map[uint16]uint32{}
+	tenants, isUnfiltered := map[uint16]uint32{}, map[uint16]bool{}
 	// Only a view of feature version 1 lacks the registered peers, and so needs those of its ports.
 	portLocations := map[entry.IP]bool{}
 	for record := range records {
@@ -40,6 +40,8 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 			requirements.Providers[record.Partition.Number()] = record.Provider()
 		case entry.KindPortNetwork:
 			tenants[record.PortNetwork().Slot] = record.PortNetwork().Tenant
+		case entry.KindPortSecurity:
+			isUnfiltered[record.PortSecurity().Slot] = record.PortSecurity().IsDisabled
 		case entry.KindPortName:
 			requirements.Ports = append(requirements.Ports, vswitch.LocalPort{Slot: record.PortName().Slot, Name: record.PortName().Name})
 		}
@@ -51,7 +53,7 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 	}
 	slices.SortFunc(requirements.Peers, func(a, b entry.Prefix) int { return cmp.Compare(a.IP, b.IP) })
 	for index, port := range requirements.Ports {
-		requirements.Ports[index].Tenant = tenants[port.Slot]
+		requirements.Ports[index].Tenant, requirements.Ports[index].IsUnfiltered = tenants[port.Slot], isUnfiltered[port.Slot]
 	}
 	slices.SortFunc(requirements.Ports, func(a, b vswitch.LocalPort) int { return cmp.Compare(a.Slot, b.Slot) })
 	return requirements

@@ -20,12 +20,15 @@ const (
 	OptionPriorityTagsRemoved PipelineOptions = 1 << 16
 	// OptionOtherDHCPForwarded leaves the packets for another DHCP server or relay agent to the rules. See DHCPServerIP.
 	OptionOtherDHCPForwarded PipelineOptions = 1 << 17
+	// OptionUnfilteredPortsTracked records the connections of ports without port security.
+	OptionUnfilteredPortsTracked PipelineOptions = 1 << 18
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
 const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOversizedReported | OptionOwnAnnouncementsMetered | OptionInterfacesMarked |
 	OptionPriorityTagsRemoved |
-	OptionOtherDHCPForwarded
+	OptionOtherDHCPForwarded |
+	OptionUnfilteredPortsTracked
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

@@ -57,6 +57,19 @@ func (a Track) appendText(text []byte) []byte {
 
 func (a Track) appendWire(buffer []byte) []byte { return appendConntrack(buffer, 0, a.Zone, a.Table) }
 
+// TrackCopy is Track for a copy of the packet (NXAST_CLONE). The packet itself continues with the next action.
+type TrackCopy Track
+
+var codeClone = declareAction(niciraAction+42, func(e *encodedAction) Action { return TrackCopy{decodeHeader(e[28:]), Table(e[34])} })
+
+func (a TrackCopy) appendText(text []byte) []byte {
+	return append(Track(a).appendText(append(text, "clone("...)), ')')
+}
+
+func (a TrackCopy) appendWire(buffer []byte) []byte {
+	return AppendActions(append(codeClone.appendHeader(buffer), 0, 0, 0, 0, 0, 0), []Action{Track(a)})
+}
+
 // Commit stores the packet's connection in the conntrack zone given by the low
 // 16 bits of Zone (NXAST_CT with NX_CT_F_COMMIT and no recirculation).
 type Commit struct{ Zone Field }

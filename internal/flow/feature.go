@@ -52,6 +52,7 @@ var features = []*feature{
 	&ownAnnouncementFeature,
 	&priorityTagFeature, &dhcpServerIPFeature,
 	&interfaceMarkFeature,
+	&unfilteredTrackingFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

@@ -100,6 +100,7 @@ const (
 	shapeMarkedInput
 	shapeOutputCheck
 	shapeMarkedOutput
+	shapeUnfilteredCopy
 )
 
 // The wide shapes. Those from wideShapeLimit on are in unpacked_flags.go.

@@ -157,6 +157,7 @@ const (
 	originDHCPClient
 	originProvider
 	originTransfer
+	originTrackedCopy
 )
 
 const (

@@ -81,6 +81,10 @@ func (e *execution) executeActions(actions []flow.Action) (next flow.Table, cont
 		case flow.Track:
 			e.trackPacket(uint16(fields[action.Zone].Low))
 			return action.Table, true
+		case flow.TrackCopy:
+			copied := execution{Switch: e.Switch, fields: e.fields, packet: e.packet}
+			copied.trackPacket(uint16(fields[action.Zone].Low))
+			copied.executeTables(action.Table, true)
 		case flow.Resubmit:
 			if index == len(actions)-1 {
 				return action.Table, true

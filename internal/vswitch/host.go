@@ -52,6 +52,8 @@ type LocalPort struct {
 	Slot   uint16
 	Name   entry.NameHash
 	Tenant uint32
+	// IsUnfiltered is set without port security. Conntrack then gets only copies of the packets.
+	IsUnfiltered bool
 }
 
 // Connection is a TCP or UDP entry of a port's conntrack zone. Source has opened it.

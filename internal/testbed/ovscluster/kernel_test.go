@@ -25,6 +25,7 @@ func TestKernelDatapath(t *testing.T) {
 		"ARPOfOnePortIsMetered":               testARPOfOnePortCannotExhaustTheSharedMeters,
 		"FloatingIPsJoinNoFragments":          testFloatingIPsJoinNoFragmentsOfTwoTenants,
 		"IndirectAttachments":                 testIndirectAttachments,
+		"EnabledPortSecurity":                 testConnectionsKeepTheirDirectionWhenPortSecurityIsEnabled,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
 		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,

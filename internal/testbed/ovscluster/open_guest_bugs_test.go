@@ -90,23 +90,6 @@ func TestConnectionOfAFloatingIPEndsWithAProviderPort(t *testing.T) {
 	})
 }
 
-func TestEnabledPortSecurityCutsAnInboundConnection(t *testing.T) {
-	knownbug.ExpectFailure(t, "the inbound connection continues", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newSite(t)
-		s.applyIntent(t, append(newTenant("red"), newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"})...)...)
-		peer, guest := s.addMachine(t, 1, "red-1", "10.0.1.11", "red-open"), s.addMachine(t, 0, "red-1", "10.0.1.10")
-		guest.port.PortSecurityDisabled = true
-		s.applyIntent(t, intenttest.Put(guest.port))
-		peerEnd, guestEnd := peer.openEndpoint(t, peer.ip, 5000), guest.openEndpoint(t, guest.ip, 5000)
-		peerEnd.requireExchange(t, guestEnd)
-		guest.port.PortSecurityDisabled, guest.port.SecurityGroups = false, []string{"client"}
-		s.applyIntent(t, intenttest.Put(guest.port))
-		s.hosts[0].MustRun(t, "ovs-appctl revalidator/purge")
-		require.False(t, guestEnd.canReach(t, peerEnd, deliveryTimeout), "the inbound connection continues")
-	})
-}
-
 // runInGuest runs test on the kernel datapath. There ExpectFailure calls t.Parallel.
 func runInGuest(t *testing.T, test func(*testing.T)) {
 	if !qemutest.IsGuest() {

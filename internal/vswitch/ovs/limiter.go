@@ -129,7 +129,7 @@ func (l *connectionLimiter) collectFindings(ports []limitedPort, passStart time.
 	}
 	maps.DeleteFunc(l.limitTimes, func(_ limitedPort, limitTime time.Time) bool { return passStart.Sub(limitTime) > limitReportDuration })
 	for _, port := range ports {
-		if _, found := l.limitTimes[port]; !found || port.id == "" {
+		if _, found := l.limitTimes[port]; !found || port.id == "" || port.IsUnfiltered {
 			continue
 		}
 		cause := fmt.Sprintf("its tenant has used its share of the conntrack table of %d entries", l.usage.Capacity)
@@ -213,10 +213,13 @@ func (l *connectionLimiter) runPass(ports []limitedPort) error {
 	return nil
 }
 
-// setZones records the counts of the ports that take part in the sharing.
+// setZones records the counts of the ports that take part in the sharing. Those without port security count as tenant 0.
 func (l *connectionLimiter) setZones(ports []limitedPort, getCount func(slot uint16) int) {
 	l.usage.Zones = nil
 	for _, port := range ports {
+		if port.IsUnfiltered {
+			port.Tenant = 0
+		}
 		if !port.isFixed {
 			l.usage.Zones = append(l.usage.Zones, conntrack.Zone{Number: port.Slot, Tenant: port.Tenant, Count: getCount(port.Slot)})
 		}
