@@ -17,6 +17,8 @@ Two other places had to follow:
 
 **Cost.** Such a put rewrites all flows of the port. A large transaction that has one executes at its commit, like one with a migration; that delay was not measured.
 
-**Left open.** A port on a hypervisor without a free slot keeps its own. So does a port that inherits a new tenant from its network without a put: its version does not change, so port status could not tell whether a switch's report is about the former slot or the new one, and would call a port without an interface active. `TestQueuedFragmentDoesNotFollowANetworkToAnotherTenant` is an expected failure. Putting the ports in the same transaction avoids it.
+**A port that inherits a new tenant from its network** gets a new slot from feature version 5. Its version does not change, so port status could not tell whether a switch's report is about the former slot or the new one, and would call a port without an interface active. Raising the port's version would break the rule that referrers keep theirs, and waiting for the network's version would make every put of a network turn its ports pending. The port therefore stores the version of the renewal, `SlotVersion`, which the next put clears. The test is `TestQueuedFragmentDoesNotFollowANetworkToAnotherTenant`.
+
+**Left open.** A port on a hypervisor with 60,000 ports has no free slot, and keeps its own.
 
 An independent tester, a model, showed that a port still gets its connections back if it has its other tenant on another hypervisor or while unbound. Its owner is then the same again, and its former agent has seen only an absence. It would take a count of tenant changes in the owner; no code was tried. `TestConnectionEndsWithARoundTripThroughAnotherTenant` is an expected failure.

@@ -13,7 +13,7 @@ type fieldVisitor struct {
 
 func (v fieldVisitor) isDecoding() bool { return v.decoder != nil }
 
-func visitVarint[T ~uint8 | ~uint16 | ~uint32](v fieldVisitor, value *T) {
+func visitVarint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](v fieldVisitor, value *T) {
 	if v.isDecoding() {
 		*value = T(v.decoder.readVarint())
 	} else {

@@ -76,10 +76,12 @@ type PortExtension struct {
 	InterfaceMAC entry.MAC
 	// IsInProvider is set, from FeatureVersion4, in a provider network.
 	IsInProvider bool
+	// SlotVersion, of FeatureVersion5, is the version that has renewed the slots without a put, or 0 if a put has followed.
+	SlotVersion uint64
 }
 
 func (e *PortExtension) isUsed() bool {
-	return e.IsSecurityDisabled || e.IsInProvider || len(e.Pairs)+len(e.Translations) > 0 || e.NetworkTenant|e.Target.Hypervisor != 0
+	return e.IsSecurityDisabled || e.IsInProvider || len(e.Pairs)+len(e.Translations) > 0 || e.NetworkTenant|e.Target.Hypervisor != 0 || e.SlotVersion != 0
 }
 
 // newPort puts the elements of typical lists into the port's own allocation.
@@ -122,11 +124,15 @@ func (p *Port) visitFields(v fieldVisitor) {
 		p.Translations[i].visitFields(v)
 	}
 	// Encoding must not write to the port, which other goroutines may read.
-	if hasExtension(v, &p.InterfaceMAC, p.IsInProvider) {
+	if hasExtension(v, &p.InterfaceMAC, p.IsInProvider || p.SlotVersion != 0) {
 		if v.isDecoding() {
 			p.IsInProvider = true
 		}
 		v.visitMAC(&p.InterfaceMAC)
+		if hasExtension(v, &p.SlotVersion, p.SlotVersion != 0) {
+			v.visitBool(&p.IsInProvider)
+			visitVarint(v, &p.SlotVersion)
+		}
 	}
 }
 

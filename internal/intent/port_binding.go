@@ -112,10 +112,11 @@ func (t *transaction) retainSlots(current *operation) *Error {
 	return nil
 }
 
-// renewSlots replaces the retained slots of a port whose put changes its tenant, because a flush leaves the fragments that a zone has queued.
-// A port on a full hypervisor keeps its slot. So does a refreshed one, whose version could not tell when a switch reports the new slot.
+// renewSlots replaces the retained slots of a port that changes its tenant, because a flush leaves the fragments that a zone has queued.
+// A port on a full hypervisor keeps its slot. So does a refreshed one below FeatureVersion5, which has no SlotVersion.
 func (t *transaction) renewSlots(port *Port, current *operation) {
-	if current.Old == nil || current.isRefresh || current.Old.GetMetadata().Tenant == port.Tenant || t.GetFeatureVersion() < FeatureVersion4 {
+	if current.Old == nil || current.Old.GetMetadata().Tenant == port.Tenant || t.GetFeatureVersion() < FeatureVersion4 ||
+		current.isRefresh && t.GetFeatureVersion() < FeatureVersion5 {
 		return
 	}
 	for binding := range port.ScanBindings {
@@ -125,15 +126,18 @@ func (t *transaction) renewSlots(port *Port, current *operation) {
 		if slot := t.allocateNumber(tableSlots, binding.Hypervisor, MaxPortsPerHypervisor, port.ID); slot != 0 {
 			t.deleteKey(tableSlots, newPairKey(binding.Hypervisor, uint32(binding.Slot)))
 			binding.Slot = uint16(slot)
+			if current.isRefresh {
+				port.SlotVersion = t.version
+			}
 		}
 	}
 }
 
-// mayRenewSlot reports whether c is a put that changes the tenant of a port that stays on its hypervisor.
+// mayRenewSlot reports whether c changes the tenant of a port that stays on its hypervisor.
 func (c Change) mayRenewSlot() bool {
 	old, _ := c.Old.(*Port)
 	port, _ := c.New.(*Port)
-	return getHypervisor(old) != 0 && getHypervisor(old) == getHypervisor(port) && old.Tenant != port.Tenant && (old.Version != port.Version || old.Slot != port.Slot)
+	return getHypervisor(old) != 0 && getHypervisor(old) == getHypervisor(port) && old.Tenant != port.Tenant
 }
 
 func (c Change) hasMigration() bool {

@@ -62,3 +62,24 @@ func TestRenewedSlotIsEqualWithAndWithoutASpeculation(t *testing.T) {
 		log.requireEqualStates()
 	}
 }
+
+func TestNewTenantOfANetworkRenewsTheSlotsOfItsPortsFromFeatureVersion5(t *testing.T) {
+	log := newUploadLog(t)
+	log.state, log.reference = intent.NewStateAt(intent.FeatureVersion5), intent.NewStateAt(intent.FeatureVersion5)
+	log.applyValid(baseIntent)
+	log.applyValid(portOfOtherTenant)
+	before, request := findPort(log.state, "b"), parseRequest(t, "network: {id: foreign, tenant: third, cidrs: [10.0.0.0/24]}")
+	uploadIndex := log.uploadRequest(request)
+	log.runSpeculation(uploadIndex)
+	require.Nil(t, log.commitUpload(uploadIndex, request).Result.Error)
+	log.requireEqualStates()
+	port := findPort(log.state, "b")
+	require.Equal(t, before.Slot+1, port.Slot)
+	require.Empty(t, log.state.Snapshot().GetPortIDBySlot(port.Hypervisor, before.Slot))
+	require.Equal(t, before.Version, port.Version)
+	require.Equal(t, log.state.Snapshot().GetVersion(), port.SlotVersion)
+	require.False(t, port.IsInProvider)
+
+	log.applyValid(portOfOtherTenant)
+	require.Zero(t, findPort(log.state, "b").SlotVersion)
+}

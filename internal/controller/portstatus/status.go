@@ -37,7 +37,9 @@ type Switch struct {
 type Binding struct {
 	ID, Hypervisor string
 	Version        uint64
-	Slot           uint16
+	// SlotVersion is that of intent.Port.
+	SlotVersion uint64
+	Slot        uint16
 	// NeedsTunnel is false in a cluster of one hypervisor.
 	NeedsTunnel bool
 	Network     uint32
@@ -89,10 +91,14 @@ func FindUnusableBindings(snapshot *intent.Snapshot, hypervisor string, health *
 func newBinding(snapshot *intent.Snapshot, port *intent.Port) Binding {
 	return Binding{
 		ID: port.ID, Hypervisor: snapshot.GetID(intent.KindHypervisor, port.Hypervisor), Version: port.Version, Slot: port.Slot,
+		SlotVersion: port.SlotVersion,
 		NeedsTunnel: snapshot.CountResources(intent.KindHypervisor) > 1, Network: port.Network,
 		Target: snapshot.GetID(intent.KindHypervisor, port.Target.Hypervisor), TargetSlot: port.Target.Slot,
 	}
 }
+
+// getSwitchVersion returns the version from which a report describes the port in its current slots.
+func (b *Binding) getSwitchVersion() uint64 { return max(b.Version, b.SlotVersion) }
 
 // ListHypervisors returns those whose reports the status depends on. The first is "" for an unbound port.
 func (b *Binding) ListHypervisors() []string {
@@ -146,7 +152,7 @@ func (b *Binding) computeState(hypervisor string, slot uint16, report Switch) (s
 		return StateDown, blocking.Message
 	case condition.SwitchError != "":
 		return StateUnknown, "the agent cannot write its table: " + condition.SwitchError
-	case report.Version < b.Version:
+	case report.Version < b.getSwitchVersion():
 		return StatePending, ReasonPending
 	case HasSlot(condition.Health.GetUnusableSlots(), slot):
 		return StateDown, DescribeUnusablePort(condition.Health, b.ID)

@@ -150,7 +150,7 @@ func (t *table) readChangedPorts() (version uint64, changed map[string]*record) 
 			if current := newRecord(snapshot, port); scopeTerms.Matches(current.terms) {
 				changed[id] = current
 				for _, hypervisor := range current.ListHypervisors() {
-					t.source.Tracker.Await(hypervisor, current.Version)
+					t.source.Tracker.Await(hypervisor, current.getSwitchVersion())
 				}
 			}
 		}
@@ -162,7 +162,7 @@ func (t *table) readChangedPorts() (version uint64, changed map[string]*record) 
 	}
 	for id := range t.migratingIDs {
 		if port := t.getPort(id); port.target.state == StatePending {
-			t.source.Tracker.Await(port.Target, port.Version)
+			t.source.Tracker.Await(port.Target, port.getSwitchVersion())
 		}
 	}
 	return snapshot.GetVersion(), changed
@@ -263,7 +263,7 @@ func (t *table) putPort(h *host, previous *record, port record, reports Reports)
 		port.demoteActive(confirmed)
 	}
 	if port.own.state == StatePending {
-		h.pendingVersion = max(h.pendingVersion, port.Version)
+		h.pendingVersion = max(h.pendingVersion, port.getSwitchVersion())
 	}
 	added := event{id: port.ID}
 	if previous != nil {

@@ -15,7 +15,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func TestQueuedFragmentDoesNotFollowAPortToAnotherTenant(t *testing.T) {
@@ -28,12 +27,10 @@ func TestQueuedFragmentDoesNotFollowAPortToAnotherTenant(t *testing.T) {
 
 // The fragment expires after 15 s, so a slow change hides the bug.
 func TestQueuedFragmentDoesNotFollowANetworkToAnotherTenant(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "a datagram has a fragment of the former tenant", func(t *testing.T) {
-		testQueuedFragment(t, func(s *site, _, red, _ *machine) *machine {
-			s.applyIntent(t, intenttest.Delete(intent.KindRouter, "red"), intenttest.Put(&holdfastv1.SecurityGroup{Id: "red-open", Tenant: "green"}),
-				intenttest.Put(&holdfastv1.Network{Id: "red-1", Tenant: "green", Cidrs: []string{"10.0.1.0/24"}}))
-			return red
-		})
+	testQueuedFragment(t, func(s *site, _, red, _ *machine) *machine {
+		s.applyIntent(t, intenttest.Delete(intent.KindRouter, "red"), intenttest.Put(&holdfastv1.SecurityGroup{Id: "red-open", Tenant: "green"}),
+			intenttest.Put(&holdfastv1.Network{Id: "red-1", Tenant: "green", Cidrs: []string{"10.0.1.0/24"}}))
+		return red
 	})
 }
 
