@@ -22,13 +22,16 @@ const (
 	OptionOtherDHCPForwarded PipelineOptions = 1 << 17
 	// OptionUnfilteredPortsTracked records the connections of ports without port security.
 	OptionUnfilteredPortsTracked PipelineOptions = 1 << 18
+	// OptionPeerOwnersCarried names the sender's owner in each packet to a floating IP.
+	OptionPeerOwnersCarried PipelineOptions = 1 << 19
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
 const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOversizedReported | OptionOwnAnnouncementsMetered | OptionInterfacesMarked |
 	OptionPriorityTagsRemoved |
 	OptionOtherDHCPForwarded |
-	OptionUnfilteredPortsTracked
+	OptionUnfilteredPortsTracked |
+	OptionPeerOwnersCarried
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

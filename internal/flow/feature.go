@@ -53,6 +53,7 @@ var features = []*feature{
 	&priorityTagFeature, &dhcpServerIPFeature,
 	&interfaceMarkFeature,
 	&unfilteredTrackingFeature,
+	&peerOwnerFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

@@ -43,8 +43,11 @@ func newRevision(selected []*feature) *Revision {
 	}
 	for _, declared := range selected {
 		for kind, successors := range declared.successors {
-			if _, isTaken := r.successors[kind]; isTaken {
-				panic("two features declare the successors of one shape")
+			if earlier, isTaken := r.successors[kind]; isTaken {
+				if !slices.Contains(earlier, kind) || !slices.Contains(successors, kind) {
+					panic("two features declare the successors of one shape, and one of them replaces it")
+				}
+				successors = slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier, successors))))
 			}
 			r.successors[kind], r.isAffected[kind] = successors, true
 		}

@@ -101,6 +101,7 @@ const (
 	shapeOutputCheck
 	shapeMarkedOutput
 	shapeUnfilteredCopy
+	shapeFloatingSource
 )
 
 // The wide shapes. Those from wideShapeLimit on are in unpacked_flags.go.

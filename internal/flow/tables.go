@@ -20,6 +20,9 @@ const (
 	TableDomainNetwork  Table = 24
 	TableOwnerCheck     Table = 25
 	TableReplace        Table = 26
+	TablePeerOwner      Table = 27
+	TableSourceAddress  Table = 28
+	TableSourceOwner    Table = 29
 	TableGroups         Table = 30
 	TableDirection      Table = 31
 	TableEgressRules    Table = 32
@@ -60,6 +63,9 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableDomainNetwork:  {"owner lookup: network", "the lookup failed"},
 	TableOwnerCheck:     {"owner check", "the owners were not compared"},
 	TableReplace:        {"connection of former owners", "the packet belongs to a connection of a former owner of one of its addresses"},
+	TablePeerOwner:      {"peer owner", "the lookup failed"},
+	TableSourceAddress:  {"peer owner: source address", "the lookup failed"},
+	TableSourceOwner:    {"peer owner: result", "the lookup failed"},
 	TableGroups:         {"security groups", "no rule of the port's security groups admits the connection"},
 	TableDirection:      {"connection direction", "conntrack found the packet invalid"},
 	TableEgressRules:    {"egress rules", "no egress rule matches"},

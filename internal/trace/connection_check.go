@@ -26,10 +26,12 @@ func (s *Switch) CheckConnection(slot uint16, original Tuple, mark uint32, isInb
 		e.fields[flow.RegisterReceiving].Low = 1
 	}
 	e.executeTables(flow.TablePortContext, false)
-	for _, step := range e.result.Steps {
+	for index, step := range e.result.Steps {
 		switch step.Table {
 		case flow.TableReplace:
-			return ConnectionEnded
+			if index+1 == len(e.result.Steps) || e.result.Steps[index+1].Table != flow.TableOwnerCheck {
+				return ConnectionEnded
+			}
 		case flow.TableAdmitted:
 			return ConnectionAdmitted
 		}

@@ -26,6 +26,7 @@ func TestKernelDatapath(t *testing.T) {
 		"FloatingIPsJoinNoFragments":          testFloatingIPsJoinNoFragmentsOfTwoTenants,
 		"IndirectAttachments":                 testIndirectAttachments,
 		"EnabledPortSecurity":                 testConnectionsKeepTheirDirectionWhenPortSecurityIsEnabled,
+		"FloatingIPsPeerChanges":              testConnectionOfAFloatingIPEndsWithTheOtherOwner,
 		"Connectivity":                        testConnectivity,
 		"ConnectionsEndWithTheirOwners":       testConnectionsEndWithTheirOwners,
 		"CommandsFollowTheRouteToEachPeer":    testCommandsFollowTheRouteToEachPeer,

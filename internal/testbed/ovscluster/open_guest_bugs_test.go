@@ -60,36 +60,6 @@ func (m *machine) sendARPRequests(t *testing.T, count int, target netip.Addr) {
 	})
 }
 
-func TestConnectionBetweenFloatingIPsEndsWithItsPort(t *testing.T) {
-	knownbug.ExpectFailure(t, "the new owner has inherited the connection", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newProviderSite(t)
-		s.applyIntent(t, append(newTenant("blue"), newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"})...)...)
-		client, former, successor := s.addMachine(t, 1, "red-2", "10.0.2.20", "client"), s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "blue-1", "10.0.1.10", "blue-open")
-		clientEnd, formerEnd, successorEnd := client.openEndpoint(t, client.ip, 5000), former.openEndpoint(t, former.ip, 5000), successor.openEndpoint(t, successor.ip, 5000)
-		clientEnd.address = netip.AddrPortFrom(s.putFloatingIP(t, "198.51.100.20", client).ip, 5000)
-		formerEnd.address = netip.AddrPortFrom(s.putFloatingIP(t, "198.51.100.10", former).ip, 5000)
-		clientEnd.requireExchange(t, formerEnd)
-		s.putFloatingIP(t, "198.51.100.10", successor)
-		require.False(t, successorEnd.canReach(t, clientEnd, deliveryTimeout), "the new owner has inherited the connection")
-	})
-}
-
-func TestConnectionOfAFloatingIPEndsWithAProviderPort(t *testing.T) {
-	knownbug.ExpectFailure(t, "the new owner has inherited the connection", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newProviderSite(t)
-		s.applyIntent(t, newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"})...)
-		client, server := s.addMachine(t, 1, "red-2", "10.0.2.20", "client"), s.addMachine(t, 0, "public", "198.51.100.10", "red-open")
-		clientEnd, serverEnd := client.openEndpoint(t, client.ip, 5000), server.openEndpoint(t, server.ip, 5000)
-		clientEnd.address = netip.AddrPortFrom(s.putFloatingIP(t, "198.51.100.20", client).ip, 5000)
-		clientEnd.requireExchange(t, serverEnd)
-		s.recreatePort(t, server, "red-open")
-		s.hosts[1].MustRun(t, "ovs-appctl revalidator/purge")
-		require.False(t, serverEnd.canReach(t, clientEnd, deliveryTimeout), "the new owner has inherited the connection")
-	})
-}
-
 // runInGuest runs test on the kernel datapath. There ExpectFailure calls t.Parallel.
 func runInGuest(t *testing.T, test func(*testing.T)) {
 	if !qemutest.IsGuest() {
