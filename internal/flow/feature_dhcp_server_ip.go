@@ -11,7 +11,12 @@ const dhcpClientPort = 68
 // dhcpServerIPFeature passes only broadcasts, and a client's messages to the server's IP, to the agent.
 // Other packets for UDP port 67, such as those between a relay agent and a server in a guest, follow the rules.
 var dhcpServerIPFeature = feature{
-	option:     entry.OptionOtherDHCPForwarded,
+	option: entry.OptionOtherDHCPForwarded,
+	// A packet for a router's address can be for no other machine, so its source port does not matter.
+	staticRules: []Rule{
+		{TableRoutes, priorityService + 2, []Match{matchIPv4, matchUDP, matchUnknownDestination, matchDHCPServer}, lookUpDestination},
+		{TableRoutes, priorityService + 2, []Match{matchIPv4, matchUDP, matchRouterDestination, matchDHCPServer}, newRequest(RequestDHCP)},
+	},
 	successors: map[shape][]shape{shapeDHCPServer: {shapeDHCPBroadcast}},
 	templates: map[shape]template{
 		shapeDHCPBroadcast: func(network, _, _ uint64) Rule {
