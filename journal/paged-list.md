@@ -39,3 +39,12 @@ The watch changes to the history only when it needs at most a quarter of it, or 
 **Cost.** Four snapshots, each with the pages that were written since. A fifth concurrent listing has only the history, and starts again if that is too short. The Go client holds one coalesced transaction in memory, because a part of one cannot be resumed.
 
 **Tests.** `TestListingAndItsWatchOutlastTheHistory`, `TestCatchUpLeadsFromACompactedVersionToTheHistory`, `TestPinsAreBoundedAndExpire`.
+
+**Measurement.** One run at `--scale 10 --rate 12000 --controllers 1 --agent-fraction 0.002`, with the controller, the load and the command on four cores of a busy machine. The history then covers about 28 s.
+
+| Command | Result | Its memory |
+|---|---|---|
+| `get all -o json` | 5.4 million resources, 1.1 GB, in 47 s | 252 MiB |
+| `get all --watch -o json` | The listing after 57 s, one coalesced transaction of 541,000 changes after 66 s, and 10 s later within 732 versions of the log | 1,143 MiB, for that transaction |
+
+The controller's peak grew from 7.8 to 12.7 GB during both. That includes three minutes of outcomes and the collector's headroom; the snapshots' part was not separated.

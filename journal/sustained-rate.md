@@ -17,3 +17,9 @@ The limit of 1,000/s remains above 1,536 MiB, for what the rate cannot bound: se
 **Cost.** A cluster that sustains 50,000 changes/s holds 870 MiB of outcomes on each controller, and has them in its checkpoints. Below 29,800/s nothing changes. Sessions remain the way to lower that.
 
 `TestRecordedOutcomesHaveNoCliff` offers 100,000/s for nine minutes, and requires 50,000 in every second.
+
+## Measurements
+
+The `nalora` intent with 8 agents, and an open loop that migrates random ports, each with a plain `request_id`.
+
+With one controller and the load on four cores of a busy machine, 50,000/s were offered for 270 s. Each 30 s had 33,700 to 38,900 acknowledged changes a second, limited by those cores, also after the former limit was passed at about 150 s. The controller's peak was 3.5 GB.

@@ -88,6 +88,15 @@ func runCluster(t *testing.T, controllerCount int, duration time.Duration, start
 	return c
 }
 
+// skipLongSimulation leaves the race detector the shorter simulations, which make the same calls.
+func skipLongSimulation(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it simulates hundreds of thousands of transactions")
+	}
+	t.Parallel()
+}
+
 func (c *testCluster) newMeasurer() func() Measurements {
 	var measuredDuration time.Duration
 	return func() Measurements {
@@ -279,6 +288,7 @@ func TestLoneTenantGetsTheWholeLog(t *testing.T) {
 }
 
 func TestFloodThroughEveryControllerLeavesOthersTheirLatency(t *testing.T) {
+	skipLongSimulation(t)
 	const controllerCount, seconds = 5, 10
 	for name, cost := range map[string]Cost{"small": smallCost, "large": {OperationCount: 500}} {
 		c := runCluster(t, controllerCount, seconds*time.Second, func(c *testCluster) {
@@ -293,6 +303,7 @@ func TestFloodThroughEveryControllerLeavesOthersTheirLatency(t *testing.T) {
 }
 
 func TestFloodOnAnotherControllerGetsTheCapacityOfTheSwitches(t *testing.T) {
+	skipLongSimulation(t)
 	const seconds = 20
 	for _, perSecond := range []int{1000, 8000} {
 		c := runCluster(t, 2, seconds*time.Second, func(c *testCluster) {
@@ -306,6 +317,7 @@ func TestFloodOnAnotherControllerGetsTheCapacityOfTheSwitches(t *testing.T) {
 }
 
 func TestHeavyTenantsShareByWork(t *testing.T) {
+	skipLongSimulation(t)
 	c := runCluster(t, 1, 20*time.Second, func(c *testCluster) {
 		c.startLightLoad()
 		c.startFlood(0, 1, 500, smallCost)
@@ -329,6 +341,7 @@ func TestTenantPaysForItsExecutedCostAndNotItsEstimate(t *testing.T) {
 }
 
 func TestFloodsOfSeveralTenantsShareOneRate(t *testing.T) {
+	skipLongSimulation(t)
 	const seconds = 10
 	for _, tenantCount := range []uint32{4, 12} {
 		c := runCluster(t, 1, seconds*time.Second, func(c *testCluster) {
