@@ -9,7 +9,7 @@ const (
 	// FeatureVersion1 is the behavior of the first release. A log that
 	// no checkpoint precedes starts at it, so it must never change.
 	FeatureVersion1 uint32 = 1
-	// FeatureVersion2 to FeatureVersion5 are the behaviors that docs/operations.md lists under "Feature versions".
+	// FeatureVersion2 to FeatureVersion5 are the behaviors that docs/upgrade.md lists under "Feature versions".
 	FeatureVersion2 uint32 = 2
 	FeatureVersion3 uint32 = 3
 	FeatureVersion4 uint32 = 4
