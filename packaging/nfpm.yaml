@@ -26,6 +26,7 @@ contents:
   - {src: examples/intent.yaml, dst: /usr/share/doc/holdfast/examples/intent.yaml}
   - {src: CHANGELOG.md, dst: /usr/share/doc/holdfast/CHANGELOG.md}
   - {src: docs/*.md, dst: /usr/share/doc/holdfast/}
+  - {src: docs/internals/*.md, dst: /usr/share/doc/holdfast/internals/}
   - {dst: /etc/holdfast/pki, type: dir}
   - {src: completion.bash, dst: /usr/share/bash-completion/completions/holdfast}
   - {src: completion.zsh, dst: /usr/share/zsh/vendor-completions/_holdfast}
