@@ -26,3 +26,19 @@ A leader that is descheduled stops every commit. With each controller stopped fo
 ## Measurements
 
 Simulated (`go test ./internal/consensus/replica -run FrozenLeader -v`), from the freeze to the next commit, with syncs of 0.5 ms: median 17 ms, worst of twelve 23 ms.
+
+On one 32-core virtual machine at `nalora`, in ms:
+
+| Run | Result |
+|---|---|
+| `stalls`, 30 s, six runs | 12 to 16 elections, none false. The timeout was mostly 20 to 25, and up to 46, or off, in a few samples. Acknowledgement p99 24, 26, 28, 30, 41 and 56; the last had 133 core-seconds of steal. `b605e35` had 65 to 73 under the same kind of stalls, with another sender and log. |
+| `site-loss`, one run | The leader was given up after 19, a successor elected after 21, and the first entry committed after 24. |
+| `steady`, and `steady --fairness --agent-fraction 0.3`, 15 s, two runs each | No election |
+
+`small`, `steady`, 60 s on two cores beside 0, 2 and 6 intermittent busy loops: no election, one run each.
+
+## Open
+
+- The agents of a frozen leader still wait for the verdict, so the p99 of a change gains less than that of its acknowledgement. [two-sources.md](two-sources.md) has that part.
+- Under load the leader sends every millisecond, so a follower need not wait until a probe is due. That would save about 4 ms, and tolerate less jitter. It was not tried.
+- Slow disks and long round trips were only simulated.

@@ -4,7 +4,7 @@
 
 Each agent heard only its master, so a wide change waited for the slowest of all controllers. At ten times Nalora the median master was 52 ms behind and the worst 207, with half of their cores idle. On one machine, stopping each controller for 3% of the time raised the p99 from 26 to 117 ms, and moved 2,860 agents. Faster detection cannot help, because a move costs more than most stalls.
 
-[Architecture](../docs/internals/architecture.md#backups) describes the result, and [leader-timeout.md](leader-timeout.md) the part that replaces the leader.
+[Architecture](../docs/internals/architecture.md#backups) describes the result, which is **off by default**, and [leader-timeout.md](leader-timeout.md) the part that replaces the leader.
 
 ## What a prototype showed
 
@@ -57,3 +57,48 @@ Of the slowest 1%, 26 to 45% had waited longest for a replica to learn of the co
 - *The threshold was too high.* It was the 98th percentile of the lag, and the reports during a catch-up are about that many. It is now 1.5 times the 90th.
 
 A first version also ended a subscription with its epoch. With two backups, each moved agent would then have cost a survivor one traversal of the view, in the middle of the failover. A subscription now waits for the next epoch.
+
+### What one backup costs
+
+`--scenario crash-leader`, with one backup, half an hour of other changes later:
+
+| `--backup-policy` | Steady p50 / p99 | Fault p99 | Last sweep | Steal |
+|---|---|---|---|---|
+| `off` | 6.0 / 19.8; 7.0 / 20.9 | 28; 86 | 65; 156 | 5; 28 |
+| `adaptive` | 10.3 / 31.9; 11.4 / 33.2; 10.0 / 29.8 | 47 to 61 | 110 | 39 to 45 |
+
+The steal differs, but the phases name a cause. The median change took 0.7 instead of 0.2 to be published, waited 1.0 instead of 0.2 to be encoded, and 0.7 to 1.3 instead of 0.03 to be applied: all wait for the session server's lock. `snapshot-storm` took 4.5 s, against a limit of 1.5.
+
+### Two backups
+
+One run each, with every change collected by the next 2 ms check. "Duplicates" is the bytes of the backups over those of the masters' small deltas. They include the 60 ms of overlap, and large changes unpacked.
+
+| Scenario | Policy | p50 / p99 | Acknowledgement p99 | Duplicates | Agents moved | Controller cores | Steal |
+|---|---|---|---|---|---|---|---|
+| `steady` | `off` | **5.7 / 15.7** | 8.7 | | 0 | 2.24 | 6 |
+| `steady` | `adaptive` | **9.5 / 41.3** | 19.8 | 25% | 0 | 2.45 | 1 |
+| `stalls` | `adaptive` | 13.9 / 65.0 | 30.4 | 31% | 80 | 2.34 | 21 |
+| `stalls` | `fixed` | 27.1 / 76.3 | 37.2 | 256% | 0 | 2.40 | 4 |
+| `site-loss --outage 3s`, its fault window | `adaptive` | 20.0 / 62.9 | 28.7 | 42% | 1,598 | 2.38 | 1 |
+| `steady --fairness --agent-fraction 0.3` | `off` | 3.7 / 1,128 | 32.2 | | 0 | 1.72 | 14 for both |
+| The same | `adaptive` | 3.7 / 601 | 27.2 | 59% | 0 | 1.89 | |
+
+No run had a violation, a redundant write, a false election or a false failover. In both runs with `--fairness`, the slowest changes waited in the fleets, and one run each does not rank them.
+
+**The second backup was a wrong guess at this load.** `stalls` went from about 44 to 65, and a quiet cluster from about 31 to 41. Other code changed between those runs too. The controllers are not short of cores, but of one lock, and each subscription adds its work under it.
+
+**The fixed threshold loses clearly,** and shows a feedback loop: duplicates make their sender late, so its own backups send. The adaptive one damps that, and does not end it. A quiet cluster should send almost none.
+
+Later, the queues were collected every 30 ms or so instead of after each change. That has not been measured at full size.
+
+## Why it is off, and what comes next
+
+The targets were a p99 of 25 ms in `stalls` with no agent moved, and a quiet cluster no slower. The best was 42 with none moved, and the quiet p99 at least half as high again. In the order of their likely gain:
+
+1. **Take the backups' work off the lock.** A backup needs no queue per agent while its master is in time. The store's history already has every change, encoded once. With only the subscription's links, a backup could skip the fan-out, and replay the history from the master's version once that is late.
+2. **End the feedback.** A report waits for the same lock as the deltas, and counts the controller's deltas as a backup as its own backlog. It should come from the writers, and cover only the sessions.
+3. **Send less.** The overlap repeats 60 ms, and large changes travel unpacked, over TCP, at a system call each.
+4. **Go back to one backup** unless the second then pays. It is one line in `maintainBackups`.
+5. **Shorten the leader's outage.** The acknowledgements' p99 in `stalls` is 24 to 30 by itself.
+
+Not built: port status and queries through a backup; a `Hello` without the list of partitions when a backup will continue; a lower weight for a controller that stays slow. A wait asks the backups only while the master is late, so not if it froze after its last delta in an idle cluster. Nothing has run on separate machines or with 45 controllers. No liveness rule has been deleted, since the default still needs them all.

@@ -37,11 +37,12 @@ func (s *reportSender) sendReport(data []byte) {
 	s.socket.WritePackets(packets) // The next report replaces one that is not sent.
 }
 
-// newBackupConfig returns the zero value if socket is nil.
+// newBackupConfig returns the zero value if socket is nil or backups are off.
 func (c *controller) newBackupConfig(socket datagram.Socket) session.BackupConfig {
-	if c.reports.socket = socket; socket == nil {
+	if socket == nil || !c.config.Tuning.BackupPolicy.IsEnabled() {
 		return session.BackupConfig{}
 	}
+	c.reports.socket = socket
 	return session.BackupConfig{SendReport: c.reports.sendReport, GetEpoch: func(hypervisor string) (epoch uint64) {
 		c.machine.Inspect(func(snapshot *intent.Snapshot) { epoch = snapshot.GetMastership(hypervisor).Epoch })
 		return epoch

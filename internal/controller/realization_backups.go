@@ -23,7 +23,7 @@ const (
 // waitThroughBackups asks the other controllers for those of listLagging whose master is stalled, until ctx ends.
 // Only an agent knows its backups, so all are asked. The calls of record may overlap.
 func (c *controller) waitThroughBackups(ctx context.Context, version uint64, listLagging func() []string, record func(*peerapi.WaitForSwitchesResponse)) {
-	for wait.Sleep(ctx, stallCheckInterval) == nil {
+	for c.config.Tuning.BackupPolicy.IsEnabled() && wait.Sleep(ctx, stallCheckInterval) == nil {
 		stalled := c.sessionServer.ListStalledMasters()
 		if len(stalled) == 0 {
 			continue

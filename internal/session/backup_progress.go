@@ -37,15 +37,18 @@ const (
 // BackupPolicy says when a backup sends. journal/two-sources.md compares them.
 type BackupPolicy string
 
-// The policies. The empty one is BackupAdaptive.
+// The policies. The empty one is BackupOff.
 const (
 	// BackupOff makes the controller no backup, and it reports no progress, so its agents have none.
 	BackupOff BackupPolicy = "off"
 	// BackupAdaptive sends once the master lags by more than masters usually do.
 	BackupAdaptive BackupPolicy = "adaptive"
-	// BackupFixed sends once the master lags by backup.MinThreshold.
+	// BackupFixed sends once the master lags by backup.MinThreshold. It only serves to measure the adaptation.
 	BackupFixed BackupPolicy = "fixed"
 )
+
+// IsEnabled reports whether a controller with p is a backup, and reports its progress.
+func (p BackupPolicy) IsEnabled() bool { return p == BackupAdaptive || p == BackupFixed }
 
 // BackupConfig connects a server to the other controllers.
 type BackupConfig struct {
@@ -126,7 +129,7 @@ func (srv *Server) ReceiveReport(packet []byte) {
 
 // exchangeProgress runs until ctx ends. An idle server wakes once per backup.MaxReportInterval.
 func (srv *Server) exchangeProgress(ctx context.Context) {
-	if srv.config.Backup.SendReport == nil || srv.config.Tuning.BackupPolicy == BackupOff {
+	if srv.config.Backup.SendReport == nil || !srv.config.Tuning.BackupPolicy.IsEnabled() {
 		return
 	}
 	for wait.Sleep(ctx, progressInterval) == nil {

@@ -83,7 +83,9 @@ type Tuning struct {
 	// DisableAcquireBatching commits each Acquire as its own log entry. It only
 	// serves to measure batching: see journal/failover-levers.md.
 	DisableAcquireBatching bool
-	// BackupPolicy makes standbys send what a master has not sent in time: see journal/two-sources.md.
+	// BackupPolicy makes standbys send what a master has not sent in time. While controllers stall, that cuts the p99 to a
+	// third, and few agents move. It is off because it doubles the p99 of a quiet cluster at full load. Turn it on, on
+	// every controller, only if their hosts often stall for 20 ms or more: see journal/two-sources.md.
 	BackupPolicy BackupPolicy
 }
 
