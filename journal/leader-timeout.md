@@ -35,7 +35,7 @@ On one 32-core virtual machine at `nalora`, in ms:
 | `site-loss`, one run | The leader was given up after 19, a successor elected after 21, and the first entry committed after 24. |
 | `steady`, and `steady --fairness --agent-fraction 0.3`, 15 s, two runs each | No election |
 
-`small`, `steady`, 60 s on two cores beside 0, 2 and 6 intermittent busy loops: no election, one run each.
+`small`, `steady`, 60 s on two cores beside 0, 2 and 6 intermittent busy loops: no election, one run each. Of five later runs with faults, in which two clusters shared four busy cores, one had an election that no injected fault explains. Its cause was not recorded.
 
 ## Open
 

@@ -27,3 +27,12 @@ When two of five voters went silent, the fault p99 was 317 ms at `nalora` and 71
 ## Measurements
 
 In virtual time (`TestMonitoredMasterAndStandbyFallSilentTogether`), the agent has a new master within 100 ms at any load. The test's limits were 300 ms under load and 800 ms when idle.
+
+`holdfast bench --scenario site-loss --outage 3s` at `small`, without zones or backups, seeds 1 to 3, in ms. Both builds ran at the same time on four cores of a busy machine, so the steady figures are high.
+
+| Build | Steady p99 | Fault p99 | Worst change | Last sweep |
+|---|---|---|---|---|
+| `b605e35` | 62, 53, 35 | 229, 218, 204 | 309, 318, 296 | 338, 322, 301 |
+| Two standbys, with the leader timeout and a faster sender | 60, 89, 45 | 89, 69, 62 | 152, 110, 82 | 105, 114, 86 |
+
+The target is a p99 of 40, and was not shown. What remains is the verdict's 60 ms, up to 10 ms of waiting for the first standby, and the handover. It was not run at full size without backups, or with zones.
