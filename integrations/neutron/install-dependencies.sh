@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 packages=(python3-neutron python3-pymysql python3-pytest python3-pip python3-setuptools python3-wheel
-  mariadb-server-core mariadb-client-core iproute2 ethtool iputils-ping nftables busybox-static)
+  mariadb-server-core mariadb-client-core iproute2 ethtool iputils-ping nftables busybox-static procps)
 if ! dpkg --status "${packages[@]}" >/dev/null 2>&1; then
   apt-get update
   DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends -o DPkg::Lock::Timeout=300 "${packages[@]}"

@@ -18,7 +18,7 @@ for module in neutron pymysql pytest pip setuptools wheel; do
   $python -c "import importlib.util, sys; sys.exit(not importlib.util.find_spec('$module'))" ||
     skip_tests "$python lacks the module $module; run install-dependencies.sh"
 done
-for program in mariadbd mariadb ovsdb-server ovs-vswitchd ip ethtool ping nft busybox; do
+for program in mariadbd mariadb ovsdb-server ovs-vswitchd ip ethtool ping nft busybox ps sysctl; do
   command -v $program >/dev/null || skip_tests "$program is not on PATH; run install-dependencies.sh and install openvswitch-switch"
 done
 unshare --net --mount true 2>/dev/null || skip_tests "creating namespaces needs root"

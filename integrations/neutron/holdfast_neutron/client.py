@@ -50,8 +50,8 @@ class Client:
                 raise
             return None
 
-    def list_pages(self, kind: str, labels: dict[str, str] | None = None) -> Iterator[JSON]:
-        request: JSON = {"kind": kind, "page_size": PAGE_SIZE} | ({"labels": labels} if labels else {})
+    def list_pages(self, kind: str) -> Iterator[JSON]:
+        request: JSON = {"kind": kind, "page_size": PAGE_SIZE}
         while True:
             page = self._read("IntentService/List", request, CALL_TIMEOUT_SECONDS)
             yield page

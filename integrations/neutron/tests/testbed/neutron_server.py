@@ -14,7 +14,10 @@ RUN_SERVER = "from neutron.cmd.eventlet.server import main; main()"
 PIPELINE = """
 [composite:neutron]
 use = egg:Paste#urlmap
+/ = versions
 /v2.0 = api
+[app:versions]
+paste.app_factory = neutron.pecan_wsgi.app:versions_factory
 [pipeline:api]
 pipeline = request_id {authentication} extensions router
 [filter:request_id]
