@@ -73,6 +73,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [The differential test with real packets](differential-test.md)
 - [The egress budget](egress-budget.md)
 - [The Neutron driver](neutron-driver.md)
+- [Tempest against the Neutron driver](neutron-tempest.md)
 - [The schedule of the tests](test-schedule.md)
 - [The view store](view-store.md)
 - [Transaction budgets and quotas](transaction-budgets.md)

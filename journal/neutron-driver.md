@@ -32,6 +32,8 @@ Neutron's callbacks miss writes: the `routerports` row is committed without one,
 | A request without a majority | Saved and queued, because refusing all would also block Nova's deletions and the cleanup of Neutron's own multi-step calls. Changes of rules and memberships get 503, because they have no status, and a success would suggest that access has been cut. |
 | A hypervisor's tunnel IP | The source address of the agent's connection is wrong wherever management and tunnels have separate networks. The agent reports `--tunnel-ip`, and the driver registers it, so an agent still cannot write intent. |
 
+The translation repeats Holdfast's rules for values, because a dry run in the request would need a majority. It first missed two: a host route for 0.0.0.0/0 beside a gateway, and a zero MAC in a pair. `test_random_records.py` now sends every record that the translation accepts to Holdfast. [Tempest's results](neutron-tempest.md) show which rejections its tests meet.
+
 ## Status
 
 Neutron sets a port `DOWN` at each change of its binding, including `migrating_to`, and sends Nova's event at the next change to `ACTIVE`. Letting the status follow `target_state` during a migration gives exactly one event, and needs no state besides the status.
@@ -42,7 +44,7 @@ The first version read each queued port with `include_status`. With ports on hos
 
 ## Measurements
 
-Everything shared 2 cores of a machine with a load average of 30 to 100 on 32 cores.
+Everything shared 2 cores of a machine with a load average of 30 to 100 on 32 cores. The networks did not have `subnets` and `mtu` yet.
 
 Creating an unbound port, medians of 60 in ms, alternately. The baseline has no mechanism driver and the `router` plugin. The driver adds six indexed statements; the noise between rounds is larger than their cost.
 
