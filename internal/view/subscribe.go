@@ -32,6 +32,8 @@ type traversal struct {
 	// visited has the partitions of one view, and positions the index in visited of each.
 	visited   []reference
 	positions hashtable.Table[[1]uint64, int]
+	// entered has those of visited that have entries.
+	entered []partitionIndex
 	// references collects those of all views, by the goroutine that inserts them.
 	references [shardCount][]reference
 }
@@ -56,9 +58,15 @@ func (s *Store) SubscribeAll(subscriptions []Subscription) {
 		s.subscribers.add(subscription.Hypervisor, subscription.Subscriber)
 	}
 	traversals := s.traversals[:min(shardCount, runtime.GOMAXPROCS(0), (len(subscriptions)+1)/2)]
+	if len(traversals) <= 1 { // One pass takes about half as long as two.
+		for index, subscription := range subscriptions {
+			s.queueSnapshot(s.changeReferences(subscription.Subscriber, s.roots[subscription.Hypervisor], 1), &subscriptions[index])
+		}
+		return
+	}
 	runTasks(len(traversals), len(subscriptions), func(worker, index int) {
 		s.traverseView(&traversals[worker], &subscriptions[index])
-		s.queueSnapshot(traversals[worker].visited, &subscriptions[index])
+		s.queueSnapshot(traversals[worker].entered, &subscriptions[index])
 	})
 	runTasks(len(traversals), shardCount, func(_, shard int) {
 		for worker := range traversals {
@@ -113,7 +121,7 @@ func runTasks(workerCount, taskCount int, run func(worker, index int)) {
 	tasks.Wait()
 }
 
-// traverseView fills t.visited and adds to t.references. It is breadth-first, so that it can prefetch, and does not write the store.
+// traverseView fills t.entered and adds to t.references. It is breadth-first, so that it can prefetch, and does not write the store.
 func (s *Store) traverseView(t *traversal, subscription *Subscription) {
 	if t.visited = resetScratch(t.visited); t.visited == nil {
 		t.positions = hashtable.Table[[1]uint64, int]{}
@@ -140,14 +148,19 @@ func (s *Store) traverseView(t *traversal, subscription *Subscription) {
 			}
 		}
 	}
+	t.entered = resetScratch(t.entered)
 	for _, visited := range t.visited {
-		shard := getShard(s.partitions.get(visited.partition).getID())
+		p := s.partitions.get(visited.partition)
+		if p.entries.Len() > 0 {
+			t.entered = append(t.entered, visited.partition)
+		}
+		shard := getShard(p.getID())
 		t.references[shard] = append(t.references[shard], visited)
 	}
 }
 
 // queueSnapshot writes only the subscription's subscriber and inventory.
-func (s *Store) queueSnapshot(visited []reference, subscription *Subscription) {
+func (s *Store) queueSnapshot(entered []partitionIndex, subscription *Subscription) {
 	subscriber, inventory := subscription.Subscriber, subscription.Inventory
 	if !inventory.acceptsPatches {
 		subscriber.backlog = &backlog{declinesPatches: true}
@@ -156,11 +169,8 @@ func (s *Store) queueSnapshot(visited []reference, subscription *Subscription) {
 	// For an agent that is older than the history, the search would read all changes of each busy partition without a match.
 	searchesHistory := inventory.acceptsPatches && (inventory.Version == 0 || inventory.Version >= s.history.horizon)
 	var hasKept, hasMissed bool
-	for _, next := range visited {
-		p := s.partitions.get(next.partition)
-		if p.entries.Len() == 0 {
-			continue
-		}
+	for _, index := range entered {
+		p := s.partitions.get(index)
 		subscriber.summary.Add(p.getSummary())
 		digest, known := inventory.digests.Get([1]uint64{uint64(p.getID())})
 		if known && digest == p.digestLow {
