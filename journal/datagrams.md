@@ -1,6 +1,6 @@
 # Datagrams and pacing
 
-[egress-budget.md](egress-budget.md) has since replaced the fixed peak rate and the thresholds on this page. A "follow-up" is a tail loss probe in the code.
+[send-at-once.md](send-at-once.md) has since replaced the hold, and [egress-budget.md](egress-budget.md) the fixed peak rate and the thresholds on this page. A "follow-up" is a tail loss probe in the code.
 
 ## Problem
 
