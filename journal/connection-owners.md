@@ -40,6 +40,14 @@ Zones are still flushed, to return their capacity and to cover feature version 1
 
 The wider owner was tried on the userspace datapath, by rewriting a live table with `ovs-ofctl`: 16 more bits for each address in `ct_label`, 64 more flows to compare them, nine changed static flows, and the address's neighbor flow. In 3 of 3 rounds a new owner with the same `ct_mark` could not reply, the same owner could, and a new exchange worked. That would make the chance one in 4 billion. It was not built: the values of an address's entry and of its compact flow have no free bits, and a migration's transfer packet carries only 32 in its destination MAC, so the formats of all three would change. `TestOwnerWithTheFormerHashInheritsNoConnection` is expected to fail.
 
+A second attempt looked for room without a further flow. Only a port in another tenant's network uses the 24 bits of `ForeignTenant` in a neighbor's key, so a prototype put 24 more bits of the hash there. They are incompressible and also break the order of the addresses. In `BenchmarkReturn`, with the profile `small`, a packed view grew from 26,543 to 37,679 bytes, and the patch after an outage of 1 s from 13,373 to 17,665. Every agent that changes its master would pay that. The fix would also be incomplete, so it was not kept:
+
+- Ports in shared networks, the only ones that can pass a connection to another tenant within a routing domain, have no free bits.
+- The compact flow would have an operand of its actions in its key, so two keys would share one match.
+- The owner that a packet to a floating IP names has 16 bits too.
+
+The design that costs no view anything is to avoid the collision when the address changes its owner: a replicated table of each address's last owner, and a `Number` that is raised until the hash differs. It was not built. It needs a new table with a quota and a cleanup, a check in a speculation's plan, which assigns `Number` only at the commit, and an existing port that takes over a colliding address would lose its other connections.
+
 The other two remaining faults have one cause: each end of a connection decides alone who opened it.
 
 **Migration.** A migrated server that sends first, and a migrated client whose source port is 80, show their new hypervisor the same packets. Refusing such packets would break the client's connections, and admitting them lets the server's connection outlive its ingress rule. For TCP, the first packet from the peer could correct the direction, but not for UDP, nor for a connection that was cut before the migration. The direction must come from elsewhere: entries that move with the port, or a Geneve option.

@@ -1,8 +1,11 @@
 package ovscluster
 
 import (
+	"errors"
+	"net"
 	"net/netip"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +35,23 @@ func (s *site) purgeCachedFlows(t *testing.T) {
 	}
 }
 
+// requireErrorAfterAReply checks that an ICMP error passes a connection of m, at floatingIP, that has stored the owner of server.
+func (m *machine) requireErrorAfterAReply(t *testing.T, server *machine, floatingIP netip.Addr) {
+	serverEnd := server.openEndpoint(t, server.ip, 6000)
+	var socket *net.UDPConn
+	require.NoError(t, m.Enter(func() (err error) {
+		socket, err = net.DialUDP("udp4", &net.UDPAddr{Port: 6000}, net.UDPAddrFromAddrPort(serverEnd.address))
+		return err
+	}))
+	defer socket.Close()
+	_, err := socket.Write([]byte{0})
+	require.NoError(t, err)
+	require.True(t, serverEnd.canReach(t, &endpoint{UDPConn: socket, address: netip.AddrPortFrom(floatingIP, 6000)}, deliveryTimeout))
+	require.NoError(t, serverEnd.Close())
+	// The socket may still hold a repeated reply.
+	ovstest.WaitUntil(t, "the error arrives", func() bool { return errors.Is(exchangeData(socket, 1, silenceDuration), syscall.ECONNREFUSED) })
+}
+
 func TestConnectionOfAFloatingIPEndsWithTheOtherOwner(t *testing.T) {
 	clustertest.RunInParallel(t)
 	testConnectionOfAFloatingIPEndsWithTheOtherOwner(t)
@@ -54,6 +74,7 @@ func testConnectionOfAFloatingIPEndsWithTheOtherOwner(t *testing.T) {
 			clientEnd.requireExchange(t, serverEnd)
 		}
 		require.NoError(t, exchangeData(client.requireConnection(t, server, 80), 1<<16, deliveryTimeout))
+		client.requireErrorAfterAReply(t, server, clientEnd.address.Addr())
 		clientEnds = append(clientEnds, clientEnd)
 	}
 
