@@ -14,7 +14,7 @@
 
 The entries of a busy router must not limit its tenant's other ports. For the shares of the table, all ports without port security count as one further tenant, and none is reported as being at its limit.
 
-**Cost.** One more flow for each such port, and a copy and a lookup for each of its packets. The effect on throughput was not measured.
+**Cost.** One more flow for each such port, and a copy and a lookup for each of its packets. On the userspace datapath of a loaded machine, one TCP echo between two such ports of a hypervisor reached 16, 12 and 18 MiB/s, against 14, 15 and 21 without the copies, run alternately. That is within the noise; the kernel datapath was not measured.
 
 **What remains.** A connection has no entry, and so behaves as before, if it opened above the limit, or has only fragments. Its direction is that of its first packet after the raise.
 
