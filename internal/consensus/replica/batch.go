@@ -14,7 +14,7 @@ const (
 	// A batch is appended at once while fewer than maxEagerBatches are uncommitted
 	// and the last one was shorter than busyBatchLength. Otherwise it grows for up
 	// to batchInterval, because the cost is per batch. See journal/api-batching.md.
-	maxEagerBatches = 8
+	maxEagerBatches = 2
 	busyBatchLength = 16
 	batchInterval   = 2 * time.Millisecond
 	// maxChangeDelay is how long an operator's change waits for the changes before it.
@@ -133,9 +133,6 @@ func (r *Replica) proposeBatch() {
 	copy(r.batchEndIndexes[:], r.batchEndIndexes[1:])
 	r.batchEndIndexes[maxEagerBatches-1] = r.state.LastIndex
 	r.nextBatchAt, r.lastBatchLength = r.now+batchInterval, len(entries)
-	if len(entries) < busyBatchLength {
-		r.nextBatchAt = r.now + batchInterval/2
-	}
 }
 
 // proposeEntries appends all of entries or none.
