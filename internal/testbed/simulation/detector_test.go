@@ -28,7 +28,8 @@ func (w *world) startDetector() {
 			for _, c := range w.controllers {
 				var isKilled, isFaulty bool
 				c.configure(func(c *controller) { isKilled, isFaulty = c.isKilled, c.isDegraded || c.lag > 0 && !c.hidesLag })
-				if !isKilled && !isFaulty && !c.running.isClosed() && !c.peers.isClosed() {
+				isPaused := c.running.isClosed() // A test may resume c within this instant.
+				if !isKilled && !isFaulty && !isPaused && !c.peers.isClosed() {
 					lastHealthy[c] = time.Now()
 				}
 				isFailing := isKilled || time.Since(lastHealthy[c]) >= failureTimeout
@@ -36,7 +37,7 @@ func (w *world) startDetector() {
 					lastFailing[c] = time.Now()
 				}
 				if time.Since(lastFailing[c]) < holdDown {
-					suspects = append(suspects, &protocol.Suspect{Name: c.name, IsRecovering: !isFailing, IsStalled: c.running.isClosed()})
+					suspects = append(suspects, &protocol.Suspect{Name: c.name, IsRecovering: !isFailing, IsStalled: isPaused})
 				}
 			}
 			if len(suspects) > len(w.controllers)/2 {
