@@ -34,4 +34,4 @@ Deleting a large tenant needs no such order: `TestImportPutsRulesBeforeTheirPort
 | One transaction for all changes of existing resources, always | Needs a listing before every import, and makes large imports exceed the budgets. |
 | **That transaction, only after a conflict** | Chosen. It has the creations to which those changes can refer. If it exceeds a limit, its batches run alone first, and the rejected ones together. |
 
-An error is then that of `apply`. **Cost:** one listing of the whole intent after a conflict, and valid changes of existing resources can be applied before an invalid creation stops the import.
+The rest is sent again even if no such change remains. The first version stopped there, and an independent tester, a model, showed that a concurrent batch can have freed the address meanwhile. An error is then that of `apply`. **Cost:** one listing of the whole intent after a conflict, and valid changes of existing resources can be applied before an invalid creation stops the import.

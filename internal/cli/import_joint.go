@@ -93,11 +93,14 @@ func (i *importer) importAll(stages [stageCount][]importUnit) error {
 		return conflict
 	}
 	joint, err := i.selectJointItems(i.selectPending(slices.Concat(slices.Concat(stages[:]...)...)))
-	if err != nil || joint == nil {
+	if err != nil {
 		return conflict
 	}
-	if err := i.importJointly(i.command.Context(), joint); err != nil {
-		return err
+	// Even without joint items the rest is sent again, because a concurrent transaction may have ended the conflict.
+	if joint != nil {
+		if err := i.importJointly(i.command.Context(), joint); err != nil {
+			return err
+		}
 	}
 	for stage, units := range stages {
 		stages[stage] = nil

@@ -67,3 +67,16 @@ func TestExportOfATenantCanBeDeletedAndAppliedAgain(t *testing.T) {
 	runWithInput(t, running, export, "apply", "-f", "-", "--force")
 	require.Contains(t, runWithInput(t, running, "", "get", "floating_ip", "used"), "p1")
 }
+
+// The two transactions are concurrent, so the creation can be rejected just before the address is free.
+func TestImportGivesANewPortTheAddressThatAnotherGivesUp(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	formatPort := func(index, host int) string {
+		return fmt.Sprintf("- port: {id: p%d, network: web, mac: \"02:00:00:00:00:%02[1]x\", ips: [10.0.0.%d]}\n", index, host)
+	}
+	runWithInput(t, running, formatPort(0, 200)+"- network: {id: web, tenant: acme, cidrs: [10.0.0.0/24]}", "import", "-f", "-")
+	for index := 1; index <= 10; index++ {
+		runWithInput(t, running, formatPort(index, 200)+formatPort(index-1, index), "import", "-f", "-", "--batch-size=1")
+	}
+}
