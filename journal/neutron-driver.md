@@ -46,12 +46,14 @@ The first version read each queued port with `include_status`. With ports on hos
 
 Everything shared 2 cores of a machine with a load average of 30 to 100 on 32 cores. The networks did not have `subnets` and `mtu` yet.
 
-Creating an unbound port, medians of 60 in ms, alternately. The baseline has no mechanism driver and the `router` plugin. The driver adds six indexed statements; the noise between rounds is larger than their cost.
+Creating an unbound port, medians of 60 in ms, alternately. The baseline has no mechanism driver and the `router` plugin. The driver adds six indexed statements.
 
 | Round | 1 | 2 | 3 | 4 | 5 | All: median, mean |
 |---|---|---|---|---|---|---|
 | Driver | 190 | 235 | 261 | 203 | 208 | 212, 224 |
 | None | 193 | 245 | 214 | 194 | 217 | 214, 218 |
+
+A second series, with `subnets` and `mtu` and on a busier machine, was stopped after four rounds: 337, 304, 268 and 279 ms with the driver, against 304, 288, 277 and 264. That is 11, 6, -3 and 6% more, and 5% in all. The true cost is probably between the two series.
 
 A full comparison of 60,000 networks, 220,000 ports, 40,000 groups, 160,000 rules and 20,000 routers with 60,000 interfaces, one run each unless there are three figures:
 

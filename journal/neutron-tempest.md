@@ -14,7 +14,7 @@
 | 2 | `enable_snat` is false by default | `test_create_router_with_default_snat_value` of those two classes |
 | 3 | A host route's next hop is outside the network, which Holdfast does not accept | Of `NetworksTest`: `test_create_delete_subnet_all_attributes`, `test_create_delete_subnet_with_host_routes_and_dns_nameservers` and `test_update_subnet_gw_dns_host_routes_dhcp` |
 | 1 | A floating IP in an external network of the type `geneve` is rejected | `ExternalNetworksTestJSON.test_delete_external_networks_with_floating_ip` |
-| 1 | The test server's WSGI pipeline had no list of API versions. It has one now. | `NetworksApiDiscovery.test_api_version_resources` |
+| 1 | The test server's WSGI pipeline had no list of API versions. It has one now, and the test passes. | `NetworksApiDiscovery.test_api_version_resources` |
 
 ## Skips
 
