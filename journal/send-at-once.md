@@ -45,6 +45,8 @@ One controller with its 800 agents on 8 cores (`--controllers 1 --agent-fraction
 | `--packet-loss 0.5` | 15.5 / 66 | 1.6 / 23 | 55,000; 97,000 |
 | `--packet-rate 30000` | 34 / 348 | 25 / 74 | 31,000; 33,000 |
 
+With `--bulk-load churn`, one controller and 160 agents on a busy machine, the tenant of 10,000 ports had a p99 of 53, 47 and 78, against a target of 100. The other tenants had 18, 23 and 55, and without it 8, 29 and 9. The noise leaves their target, 1.5 times, unverified.
+
 ## What stands in the way of 4 / 12
 
 The phases of the run with 6.0 / 19.8. A bare probe beside that load took 1.7 / 5.8.
