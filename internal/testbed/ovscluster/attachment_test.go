@@ -69,6 +69,8 @@ func testIndirectAttachments(t *testing.T) {
 		requireState(t, guest, "active")
 		guest.waitForPing(t, peer)
 		requireClosedStack(t, guest, "qbr")
+		stack.MustRun(t, "ip link set qbr down")
+		requireState(t, guest, "leads to Linux bridge qbr, which is down")
 	})
 	t.Run("InternalPortInAnotherNamespace", func(t *testing.T) {
 		guest := s.createMachine(t, 0, "red-1", "10.0.1.13", "red-open")

@@ -56,8 +56,11 @@ func examineDevices(interfaces []attachedInterface, addresses map[entry.IP][]add
 		peer := byIndex[device.Attrs().ParentIndex].Attrs()
 		if master := byIndex[peer.MasterIndex]; master != nil && master.Type() == "bridge" && !hasAddress[peer.MasterIndex] {
 			linuxBridges = append(linuxBridges, master.Attrs().Name)
-			if !slices.ContainsFunc(runningMembers[peer.MasterIndex], func(index int) bool { return index != peer.Index }) {
-				row.idleLinuxBridge = master.Attrs().Name
+			switch {
+			case master.Attrs().RawFlags&unix.IFF_UP == 0:
+				row.linuxBridgeProblem = master.Attrs().Name + ", which is down"
+			case !slices.ContainsFunc(runningMembers[peer.MasterIndex], func(index int) bool { return index != peer.Index }):
+				row.linuxBridgeProblem = master.Attrs().Name + ", which has no other device that is up"
 			}
 		}
 	}

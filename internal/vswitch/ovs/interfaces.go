@@ -21,8 +21,8 @@ type attachedInterface struct {
 	endpoints  []attachedInterface
 	// isIsolated means that this port and another one of its bridge are protected.
 	isIsolated bool
-	// idleLinuxBridge is the Linux bridge to which the interface leads, if that has no other device that is up.
-	idleLinuxBridge string
+	// linuxBridgeProblem names the Linux bridge to which the interface leads and why that forwards nothing, or is empty.
+	linuxBridgeProblem string
 	// isLinkStateOld means that ovs-vswitchd has not written LinkState since ovsdb-server started.
 	isLinkStateOld bool
 }
@@ -65,8 +65,8 @@ func (row *attachedInterface) setLinkState(state string) {
 
 // explainMissingGuest returns why no guest is behind an interface that leads to another bridge, or "".
 func (row attachedInterface) explainMissingGuest() string {
-	if row.idleLinuxBridge != "" {
-		return fmt.Sprintf("interface %s leads to Linux bridge %s, which has no other device that is up", row.Name, row.idleLinuxBridge)
+	if row.linuxBridgeProblem != "" {
+		return fmt.Sprintf("interface %s leads to Linux bridge %s", row.Name, row.linuxBridgeProblem)
 	}
 	if !row.isPatch() {
 		return ""
