@@ -48,3 +48,5 @@ The watch changes to the history only when it needs at most a quarter of it, or 
 | `get all --watch -o json` | The listing after 57 s, one coalesced transaction of 541,000 changes after 66 s, and 10 s later within 732 versions of the log | 1,143 MiB, for that transaction |
 
 The controller's peak grew from 7.8 to 12.7 GB during both. That includes three minutes of outcomes and the collector's headroom; the snapshots' part was not separated.
+
+At `--scale 10 --rate 20000 --controllers 3` on 16 cores, `get all -o json` took 72 s and 230 MiB for 5.4 million resources. The run ended before its watch had listed.

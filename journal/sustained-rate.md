@@ -23,3 +23,7 @@ The limit of 1,000/s remains above 1,536 MiB, for what the rate cannot bound: se
 The `nalora` intent with 8 agents, and an open loop that migrates random ports, each with a plain `request_id`.
 
 With one controller and the load on four cores of a busy machine, 50,000/s were offered for 270 s. Each 30 s had 33,700 to 38,900 acknowledged changes a second, limited by those cores, also after the former limit was passed at about 150 s. The controller's peak was 3.5 GB.
+
+With three controllers and the load on 16 cores of a quiet machine, beside another benchmark on the other 16, 50,000/s were offered for 200 s. Each 20 s had 47,700 to 50,900 a second for the first 100 s, and 41,200 to 47,600 after that, while the backlog grew to 10 s. A controller's peak was 3.0 GB. 0.1% of the calls failed with `failed_precondition`, probably for ports that the benchmark's own load had deleted.
+
+**There is no cliff, but 50,000/s for 10 minutes is not shown.** The apply loop was short in 95% of the samples, and the outcomes in 3%. Why the loop slows as the outcomes grow was not profiled; the index's cache misses and the checkpoints are the suspects, and sessions would remove both.

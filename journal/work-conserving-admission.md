@@ -66,6 +66,8 @@ Three changes followed together, so their separate gains are not known:
 
 The higher weight halved a steady tenant's distance from the rate, and half a second of shortage then delayed it by 74 ms in the simulation. A shortage that begins while the heavy tenants are well below their rate now leaves them their demand for 1.2 s.
 
+Two more runs of `flood` were stopped by too short a timeout before they reported latencies, so **the regression is not shown to be fixed**. Their traces have the rate at 155,000 to 250,000 units/s most of the time, with peaks of 440,000, and one and two shortages in 12 s instead of two to four. A slow tail cut the rate by a fifth and held it for 2 s, after which it grew again. It now halves the rate and holds it for 10 s; that was not measured. In a run of `churn` with `crash-leader`, the rate never fell below 100,000.
+
 ## What stands in the way
 
 - **Other tenants' p99 beside `churn` is 2.6 times that without it; the target is 1.5.** Admission delays nothing there. Of the slowest 199 changes, 74 were last in `receive` and 54 in `write`. The likely cause is the tenant's view, about 40,000 flows, which enters or leaves a switch in one batch for one change in twelve. That needs sliced views, not a lower rate.

@@ -30,8 +30,8 @@ const (
 	minRateFactor = 1.0 / 16
 	// A few slow switches delay the other tenants' wide changes, but may have another cause. They lower the rate by
 	// tailDecay per sample to no less than initialHeavyRate, and keep it from growing above that for tailTimeout.
-	tailDecay   = 0.8
-	tailTimeout = 2 * time.Second
+	tailDecay   = 0.5
+	tailTimeout = 10 * time.Second
 	// The switches report late, so work that is mostly theirs grows by at most maxWideGrowth above initialHeavyRate.
 	maxWideGrowth = 1.1
 	// A shortage that begins while the heavy tenants use under two thirds of their rate probably has another cause, such as
