@@ -5,6 +5,8 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 ## Design decisions
 
 - [A deleted rule that stays in the datapath cache](megaflow-bug.md)
+- [A fleet's cost per packet](fleet-cost.md)
+- [A takeover without serial steps in the session server](concurrent-subscriptions.md)
 - [Admission that follows measured resources](work-conserving-admission.md)
 - [An audit record for every acknowledged write](audit-before-answer.md)
 - [An interface got the flows of a former port](interface-marks.md)
@@ -73,7 +75,6 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [The differential test with real packets](differential-test.md)
 - [The egress budget](egress-budget.md)
 - [The Neutron driver](neutron-driver.md)
-- [Tempest against the Neutron driver](neutron-tempest.md)
 - [The schedule of the tests](test-schedule.md)
 - [The view store](view-store.md)
 - [Transaction budgets and quotas](transaction-budgets.md)
@@ -102,6 +103,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Roofline](roofline.md)
 - [Scaling to ten times Nalora](scaling.md)
 - [Separate machines, with the egress window and the relay tree](window-series.md)
+- [Tempest against the Neutron driver](neutron-tempest.md)
 - [The baseline commit](baseline.md)
 - [The release and this version on one machine](one-machine-series.md)
 - [What each failover lever gains](failover-levers.md)

@@ -23,4 +23,6 @@
 - The runtime record compares its own timestamp with the file's change time, which is real. Every restart therefore counted as a reboot. One test of 47 noticed. The timestamp now comes from the kernel.
 - `force-quorum` and the check before a quarantine asked the other members through real sockets, and found them all silent. One test noticed. `strace -e connect` over all moved tests then showed no connection to an IP address.
 
+**A second reader,** a model, removed the read barrier, and `TestIntentService` still passed five of five times in virtual time, where a follower applies an entry at once. In real time it failed three of five. That test, three with races between callers, and one that restarts from a checkpoint after a kill returned to real processes. CI also runs the client's tests with `-real-time`.
+
 **Gain.** A cluster starts in about 0.2 s of CPU time, and a test needs no slot. The planted defects are caught in virtual time too, except the unsynced log, which needs the filter of system calls.

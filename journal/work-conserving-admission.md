@@ -66,7 +66,25 @@ Three changes followed together, so their separate gains are not known:
 
 The higher weight halved a steady tenant's distance from the rate, and half a second of shortage then delayed it by 74 ms in the simulation. A shortage that begins while the heavy tenants are well below their rate now leaves them their demand for 1.2 s.
 
-Two more runs of `flood` were stopped by too short a timeout before they reported latencies, so **the regression is not shown to be fixed**. Their traces have the rate at 155,000 to 250,000 units/s most of the time, with peaks of 440,000, and one and two shortages in 12 s instead of two to four. A slow tail cut the rate by a fifth and held it for 2 s, after which it grew again. It now halves the rate and holds it for 10 s; that was not measured. In a run of `churn` with `crash-leader`, the rate never fell below 100,000.
+Two more runs of `flood` were stopped by too short a timeout before they reported latencies, so they showed no fix. Their traces have the rate at 155,000 to 250,000 units/s most of the time, with peaks of 440,000, and one and two shortages in 12 s instead of two to four. A slow tail cut the rate by a fifth and held it for 2 s, after which it grew again. It now halves the rate and holds it for 10 s; that was not measured. In a run of `churn` with `crash-leader`, the rate never fell below 100,000.
+
+## The sender's CPU limit
+
+The regression had remained. In the next runs of `flood`, half of the other tenants' slowest changes were last in `hold`. The sender lowers its packet rate once a batch of the log takes 1.4 ms, and admission took the log for short only at 5 ms. Between the two, the flood made the sender delay every tenant. The sender's pressure now counts like a slow tail from half of its limit on.
+
+Single runs of the command above on 32 cores, in this order. The variants are those of the controllers and fleets, under one driver.
+
+| Variant | Duration | Stolen cores | Others' p50 / p99 | `hold`, p99 | Floor, p99 | Changes/s in all |
+|---|---|---|---|---|---|---|
+| Before this change, on 21 cores | 12 s | 0.3 | 3.9 / 82 | 53 | 37 | 4,598 |
+| `b605e35` | 12 s | 2.1 | 7.9 / 19 | | 5.4 | 1,896 |
+| Before this change | 12 s | 1.9 | 4.6 / 66 | 37 | 23 | 5,366 |
+| A rate that never grows | 12 s | 0.6 | 3.3 / 39 | 1.2 | 7.8 | 3,826 |
+| With the sender's pressure | 12 s | 1.6 | 3.8 / 103 | 1.4 | 61 | 3,620 |
+| With the sender's pressure | 40 s | 0.1 | 3.4 / 14.7 | 2.0 | 3.4 | 6,781 |
+| `b605e35` | 40 s | 0.6 | 7.3 / 13.4 | | 2.4 | 2,044 |
+
+A pair on 16 busy cores each, before this change, had a p99 of 95, and 74 for `b605e35`. In the run with 103, most of the slowest changes were last in `schedule` or `client`, and the floor was late too: both are in the driver's process, which also runs the flood's 10,000 callers. The comparison needs repeating with more runs, and with the flood in a process of its own.
 
 ## What stands in the way
 

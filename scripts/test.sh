@@ -73,6 +73,7 @@ run_socket_and_cluster_stages() {
   # Dozens of clusters in one process stall it for longer than a leader's quorum check.
   local socket_flags=(-p $(((core_count + 7) / 8)) -parallel $((core_count >= 16 ? core_count / 8 : 2)))
   run_stage "the socket tests" "${socket_flags[@]}" "${socket_packages[@]}"
+  run_stage "the client on several threads" ./client -real-time
   run_race_stage "the socket tests" "${socket_flags[@]}" "${socket_race_packages[@]}"
   run_race_stage "the socket tests with synctest" -cpu 1 "${socket_synctest_packages[@]}"
   run_stage "the cluster tests" -p 2 -parallel $(((core_count + 7) / 8)) "${cluster_packages[@]}"

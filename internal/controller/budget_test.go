@@ -36,9 +36,6 @@ func retryRefused[Request, Response any](invoke method[Request, Response]) metho
 }
 
 func TestBudgetsAndQuotasHoldAtEveryFeatureVersion(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
-	}
 	for _, version := range []uint32{intent.FeatureVersion1, intent.FeatureVersion2} {
 		t.Run(fmt.Sprint("version=", version), func(t *testing.T) {
 			f := startFixture(t, cluster.Options{VoterCount: 3, FeatureVersion: version})

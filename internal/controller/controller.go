@@ -118,7 +118,8 @@ func runOnce(ctx context.Context, config Config) error {
 	c.writes = commit.NewPipeline(commit.Config{
 		Machine: c.machine, StartProposals: c.node.StartProposals, WaitForRead: c.waitForRead, GetReplicaLag: c.node.GetReplicaLag,
 		// The queued calls hold their shares of the write pool, and the rest of it is for the light tenants.
-		MaxQueuedCalls: int(config.MaxConcurrentWrites / 4),
+		MaxQueuedCalls:    int(config.MaxConcurrentWrites / 4),
+		GetSenderPressure: c.sessionServer.GetCPUPressure,
 		GetBacklogs: func() (typical, tail time.Duration) {
 			return c.sessionServer.GetBacklogAge(), c.sessionServer.GetTailBacklogAge()
 		},

@@ -310,9 +310,6 @@ func (f *fixture) restartFromCheckpoint() {
 }
 
 func TestWaitAwaitsTheHolderOfAResourceThatWasDeletedBeforeTheControllersStart(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
-	}
 	for name, restart := range map[string]func(*fixture){"restart": (*fixture).restartFromCheckpoint, "restore": (*fixture).restoreOnlyController} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInParallel(t)

@@ -22,13 +22,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
 func TestIntentService(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
-	}
 	shared := startFixture(t, cluster.Options{VoterCount: 3})
 	for name, test := range map[string]func(*fixture){
 		"JSON":               testJSON,

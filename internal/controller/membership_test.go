@@ -112,9 +112,7 @@ func TestWaitingReplacementDoesNotContinueAfterALaterMemberCall(t *testing.T) {
 }
 
 func TestMemberCallWithSeveralStepsDoesNotConflictWithItself(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
-	}
+	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
 	for range 16 {
 		defer f.startLoad()()

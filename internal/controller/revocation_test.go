@@ -22,6 +22,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
@@ -114,9 +115,7 @@ func TestRemovalOfACAClosesItsAgentConnections(t *testing.T) {
 }
 
 func TestStartingControllerGivesNoStatusToARevokedIdentity(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
-	}
+	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 3})
 	_, followers := f.findRoles()
 	mustCall(f, f.client.Cluster().Revoke, &holdfastv1.RevokeRequest{Role: "admin", Name: "carol"})

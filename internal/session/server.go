@@ -247,6 +247,9 @@ func (srv *Server) Publish(publications ...Publication) {
 	}
 }
 
+// GetCPUPressure is egress.Pacer.GetCPUPressure. It takes no lock.
+func (srv *Server) GetCPUPressure() float64 { return srv.sender.pacer.GetCPUPressure() }
+
 // RecordBatch is egress.Pacer.RecordBatch. It takes no lock.
 func (srv *Server) RecordBatch(duration time.Duration) { srv.sender.pacer.RecordBatch(duration) }
 

@@ -15,6 +15,9 @@ const (
 	maxBaseDelay     = 30 * time.Millisecond
 	maxIdleDelay     = 250 * time.Millisecond
 
+	// maxSenderPressure leaves a margin, because a sender that lowers its rate delays the wide changes of all tenants.
+	maxSenderPressure = 0.5
+
 	// severePressure is the pressure above which the allowance falls too.
 	severePressure = 10
 	minimumPeriod  = 30 * time.Second
@@ -30,6 +33,8 @@ type Measurements struct {
 	// DeliveryDelay is how far the senders and the switches are behind this replica, at the 90th
 	// percentile of the switches, and TailDeliveryDelay at the 99th.
 	DeliveryDelay, TailDeliveryDelay time.Duration
+	// SenderPressure is above 1 while the sender lowers its packet rate to leave CPU time to the apply loop.
+	SenderPressure float64
 	// OutcomePressure is above 1 while the recorded outcomes grow faster than their memory allows.
 	OutcomePressure float64
 }
@@ -58,7 +63,8 @@ func (m *recentMinimum) getMinimum() time.Duration { return min(m.current, m.pre
 // pressureGauge turns Measurements into a pressure.
 type pressureGauge struct {
 	latest, previous pressure
-	// hasSlowTail says that light tenants have found TailDeliveryDelay above maxDeliveryDelay in the last sample.
+	// hasSlowTail says that light tenants have found TailDeliveryDelay above maxDeliveryDelay,
+	// or SenderPressure above maxSenderPressure, in the last sample.
 	hasSlowTail bool
 	baseDelay   recentMinimum
 }
@@ -70,7 +76,8 @@ func (g *pressureGauge) addSample(now time.Time, elapsed time.Duration, measured
 		delivery: measured.DeliveryDelay.Seconds() / maxIdleDelay.Seconds(),
 		outcomes: measured.OutcomePressure,
 	}
-	g.hasSlowTail = hasLightTenants && measured.TailDeliveryDelay-g.baseDelay.getMinimum() > maxDeliveryDelay
+	g.hasSlowTail = hasLightTenants &&
+		(measured.TailDeliveryDelay-g.baseDelay.getMinimum() > maxDeliveryDelay || measured.SenderPressure > maxSenderPressure)
 	if hasLightTenants {
 		seconds := max(elapsed, sampleInterval).Seconds()
 		g.latest.log = max(measured.BatchSeconds/seconds/maxApplyUtilization, measured.SquaredBatchSeconds/seconds/maxApplyWait.Seconds(),

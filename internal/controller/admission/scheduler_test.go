@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 const (
@@ -42,6 +44,7 @@ type testCluster struct {
 	executedCosts map[uint32]Cost
 	// backlog is a delivery delay that no load causes.
 	backlog, tailBacklog time.Duration
+	senderPressure       float64
 	// switchCapacity, unless it is 0, is the entries per second that all switches write, in order.
 	switchCapacity float64
 	latency        time.Duration
@@ -107,7 +110,7 @@ func (c *testCluster) newMeasurer() func() Measurements {
 		measuredDuration += busyDuration
 		return Measurements{
 			BatchSeconds: busyDuration.Seconds(), SquaredBatchSeconds: queued.Seconds() * sampleInterval.Seconds(),
-			DeliveryDelay: max(c.backlog, time.Until(c.switchesIdleAt)), TailDeliveryDelay: c.tailBacklog,
+			DeliveryDelay: max(c.backlog, time.Until(c.switchesIdleAt)), TailDeliveryDelay: c.tailBacklog, SenderPressure: c.senderPressure,
 		}
 	}
 }
@@ -202,17 +205,25 @@ func (c *testCluster) getDeliveryDelay(percentile int) time.Duration {
 	return c.deliveryDelays[len(c.deliveryDelays)*percentile/100]
 }
 
-func TestLargeTenantIsNotDelayedWhileNoResourceIsShort(t *testing.T) {
-	for _, perSecond := range []int{1000, 10_000} {
-		for _, latency := range []time.Duration{commitLatency, 60 * time.Millisecond} {
-			c := runCluster(t, 1, 2*time.Second, func(c *testCluster) {
-				c.latency, c.switchCapacity, c.measureFrom = latency, 100e6, c.measureFrom.Add(time.Second)
-				c.startLightLoad()
-				c.startOpenLoop(1, perSecond, wideCost)
-			})
-			assert.Less(t, c.maxLatency[1], latency+5*time.Millisecond, "%d per second, latency %v", perSecond, latency)
-		}
+// checkLargeTenantIsNotDelayed measures from extraWarmUp after the usual warm-up.
+func checkLargeTenantIsNotDelayed(t *testing.T, perSecond int, extraWarmUp time.Duration) {
+	for _, latency := range []time.Duration{commitLatency, 60 * time.Millisecond} {
+		c := runCluster(t, 1, 2*time.Second, func(c *testCluster) {
+			c.latency, c.switchCapacity, c.measureFrom = latency, 100e6, c.measureFrom.Add(extraWarmUp)
+			c.startLightLoad()
+			c.startOpenLoop(1, perSecond, wideCost)
+		})
+		assert.Less(t, c.maxLatency[1], latency+5*time.Millisecond, "the tenant is delayed at %d per second, latency %v", perSecond, latency)
 	}
+}
+
+func TestLargeTenantIsNotDelayedWhileNoResourceIsShort(t *testing.T) {
+	checkLargeTenantIsNotDelayed(t, 1000, 0)
+	checkLargeTenantIsNotDelayed(t, 10_000, time.Second)
+}
+
+func TestFastLargeTenantIsNotDelayedAtItsStart(t *testing.T) {
+	knownbug.ExpectFailure(t, "the tenant is delayed", func(t *testing.T) { checkLargeTenantIsNotDelayed(t, 10_000, 0) })
 }
 
 func TestLargeTenantDoesNotWaitForTheLargeTransactionsOfAnother(t *testing.T) {
@@ -251,6 +262,17 @@ func TestFewSlowSwitchesHoldAWideFloodAtTheInitialRate(t *testing.T) {
 		assert.Less(t, c.appliedWork[1], initialHeavyRate*seconds*11/10)
 		assert.Greater(t, c.appliedWork[1], 1500*cost.getWork()*seconds)
 	}
+}
+
+func TestSenderNearItsCPULimitHoldsAWideFloodAtTheInitialRate(t *testing.T) {
+	const seconds = 3
+	c := runCluster(t, 1, seconds*time.Second, func(c *testCluster) {
+		c.senderPressure = 0.9
+		c.startLightLoad()
+		c.startFlood(0, 1, 400, wideCost)
+	})
+	assert.Less(t, c.appliedWork[1], initialHeavyRate*seconds*11/10)
+	assert.Greater(t, c.appliedWork[1], 1500*wideCost.getWork()*seconds)
 }
 
 func TestDistantSwitchesAreNoShortage(t *testing.T) {
@@ -316,6 +338,15 @@ func TestFloodOnAnotherControllerGetsTheCapacityOfTheSwitches(t *testing.T) {
 	}
 }
 
+func TestFloodOnAnotherControllerLeavesOthersTheirLatency(t *testing.T) {
+	skipLongSimulation(t)
+	c := runCluster(t, 2, 10*time.Second, func(c *testCluster) {
+		c.startLightLoad()
+		c.startFlood(1, 1, 400, smallCost)
+	})
+	assert.Less(t, c.maxLatency[lightTenant], 10*time.Millisecond)
+}
+
 func TestHeavyTenantsShareByWork(t *testing.T) {
 	skipLongSimulation(t)
 	c := runCluster(t, 1, 20*time.Second, func(c *testCluster) {
@@ -338,6 +369,15 @@ func TestTenantPaysForItsExecutedCostAndNotItsEstimate(t *testing.T) {
 		})
 		assert.InEpsilon(t, lightWorkRate/2*seconds, c.appliedWork[1], 0.3, name)
 	}
+}
+
+func TestFloodWithALowEstimateLeavesOthersTheirLatency(t *testing.T) {
+	c := runCluster(t, 3, 20*time.Second, func(c *testCluster) {
+		c.executedCosts = map[uint32]Cost{1: {OperationCount: 500}}
+		c.startLightLoad()
+		c.startFlood(1, 1, 8, smallCost)
+	})
+	assert.Less(t, c.maxLatency[lightTenant], 20*time.Millisecond)
 }
 
 func TestFloodsOfSeveralTenantsShareOneRate(t *testing.T) {

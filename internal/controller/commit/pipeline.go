@@ -32,6 +32,8 @@ type Config struct {
 	GetReplicaLag func() consensus.ReplicaLag
 	// MaxQueuedCalls is that of admission.Config.
 	MaxQueuedCalls int
+	// GetSenderPressure returns admission.Measurements.SenderPressure.
+	GetSenderPressure func() float64
 	// GetBacklogs returns admission.Measurements.DeliveryDelay and TailDeliveryDelay.
 	GetBacklogs func() (typical, tail time.Duration)
 }
@@ -132,7 +134,7 @@ func (p *Pipeline) getMeasurements() admission.Measurements {
 	deliveryDelay, tailDeliveryDelay := p.config.GetBacklogs()
 	return admission.Measurements{
 		BatchSeconds: batchSeconds, SquaredBatchSeconds: squaredBatchSeconds, ReplicaBacklog: p.config.GetReplicaLag().Backlog,
-		DeliveryDelay: deliveryDelay, TailDeliveryDelay: tailDeliveryDelay,
+		DeliveryDelay: deliveryDelay, TailDeliveryDelay: tailDeliveryDelay, SenderPressure: p.config.GetSenderPressure(),
 		OutcomePressure: p.outcomes.measurePressure(machine.GetRequestBytes(), machine.GetRecordedRequestCount()),
 	}
 }

@@ -21,7 +21,7 @@ const (
 
 // Pacer is the token bucket of the deltas' packets. It delays nothing while the link and the CPU keep up.
 // Otherwise it lowers the rate, and the changes to a waiting session share a packet.
-// It reads no clock. Apart from RecordBatch, it is not safe for concurrent use. See journal/send-at-once.md.
+// It reads no clock. Apart from RecordBatch and GetCPUPressure, it is not safe for concurrent use. See journal/send-at-once.md.
 type Pacer struct {
 	// tokens is negative after a delta of more packets than were left.
 	packetRate, tokens float64
@@ -36,6 +36,11 @@ func (p *Pacer) RecordBatch(duration time.Duration) {
 	// With this bound, a single large transaction has no effect.
 	sample, mean := min(duration, MaxQueueTime/cpuBatchCount), time.Duration(p.batchDuration.Load())
 	p.batchDuration.Store(int64(mean + time.Duration(meanWeight*float64(sample-mean))))
+}
+
+// GetCPUPressure is above 1 while slow batches lower the rate. Any goroutine may call it.
+func (p *Pacer) GetCPUPressure() float64 {
+	return float64(p.batchDuration.Load()) / float64(slowBatchDuration)
 }
 
 // Refill adds the tokens since its last call. linkRate is that of a PacketLimiter.
