@@ -306,6 +306,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Two tests depended on the machine's speed](client-and-page-test-races.md)
 - [Unreachable agents delayed the others](silent-sessions.md)
 - [Unread watches ran a controller out of memory](unread-watches.md)
+- [Verdicts alternated with every round trip](alternating-verdicts.md)
 - [Verdicts on the documented limits of the agent and its switch](verdicts-agent.md)
 - [Verdicts on the documented limits of the controller and its API](verdicts-controller.md)
 - [Verdicts on the limits and contradictions of the clients](verdicts-client.md)

@@ -97,6 +97,8 @@ type Detector struct {
 
 	// needsUpdate is set by an event that cannot wait for the next tick.
 	needsUpdate bool
+	// voteChangeCount counts the changes of this voter's votes since the last tick.
+	voteChangeCount int
 	suspects    []Suspect
 	leader      leaderWatch
 }
@@ -170,6 +172,10 @@ func (d *Detector) ReportDisconnected(name string) {
 	}
 }
 
+// maxVoteChangesPerTick ends a feedback loop: votes prefer the current suspects, which follow from the others' delayed votes,
+// so two sets of suspects could alternate with every round trip. See journal/alternating-verdicts.md.
+const maxVoteChangesPerTick = 8
+
 // Advance sends the probes that are due and updates the suspects. It returns the
 // time by which it must be called again. It calls getProgress once per tick.
 func (d *Detector) Advance(now time.Duration, getProgress func() Progress) (deadline time.Duration) {
@@ -180,11 +186,15 @@ func (d *Detector) Advance(now time.Duration, getProgress func() Progress) (dead
 		d.measureSelf(progress)
 		d.measureGroups()
 		d.updateLeaderMargin(progress)
+		d.voteChangeCount = 0
 		d.tickedAt, d.nextTickAt, d.tickCount = now, (now + probeInterval).Truncate(probeInterval), d.tickCount+1
 	}
 	if isTick || d.needsUpdate {
 		d.diagnoseMembers()
-		hasNewVotes, d.needsUpdate = d.castVotes(), false
+		hasNewVotes, d.needsUpdate = d.voteChangeCount < maxVoteChangesPerTick && d.castVotes(), false
+		if hasNewVotes {
+			d.voteChangeCount++
+		}
 		d.countVotes()
 	}
 	if hasNewVotes || isTick || now >= d.getNextProbeTime() {

@@ -254,7 +254,12 @@ func TestLeaderServesFewFallbacks(t *testing.T) {
 	require.InDelta(t, cascade.LeaderFanOut*1e6, s.sent[leader].byteCount, 0.4e6, "the log grows by 1 MB, and the non-voters need 12")
 	setBlackHole(false)
 	s.commandPadding = ""
-	s.runFor(12 * time.Second)
+	eventCount := 0
+	s.runUntil(12*time.Second, func() bool {
+		eventCount++
+		return eventCount > 2_000_000
+	})
+	require.Less(t, eventCount, 2_000_000, "the votes for the slots of the non-voters do not settle")
 	s.resetCounts()
 	require.LessOrEqual(t, s.measureLag(100*time.Millisecond, s.nonVoters), 5*time.Millisecond)
 	require.Zero(t, *s.sent[leader])
