@@ -45,7 +45,7 @@ Single runs, each with the changes above it, so a row's own gain is only the dif
 | The second reader's corrections | 20,000 | 0.4 s | 65 | 4,511 |
 
 With 10,000 agents (`--scale 2.5 --rate 3000 --non-voters 10 --packet-rate 25000`), `a384edc` did not converge and had 10,000 late changes.
-Before the last two rows it converged in 9.8 s with 1,309. [docs/performance.md](../docs/performance.md#one-machine) has the final runs.
+Before the last two rows it converged in 9.8 s with 1,309. [docs/performance.md](../docs/performance.md#a-site-loss-on-links-that-limit-packets) has the final runs.
 
 ## Failures and wrong guesses
 

@@ -93,6 +93,37 @@ From 15 to 30 s after `load started`, the leader, another voter and 16 non-voter
 
 The surviving non-voters fell behind the log, and took about 45 s to catch up. [scaling.md](scaling.md#a-site-loss-with-the-egress-budget) has the cause.
 
+## One machine at `c689e32`
+
+`holdfast bench --profile nalora --underlay --scenario NAME` at `c689e32`. Controllers, agents and the load share one 32-core AMD EPYC virtual machine with 128 GiB, whose host has other tenants.
+
+These runs alternated with `abd0186`, through `--binary`. In the first round the host took 2.2 cores on average from `c689e32` and 1.1 from `abd0186`, and in the others at most 0.12.
+
+| Figure | Target | Measured | `abd0186` | Met |
+|---|---|---|---|---|
+| `agent-partition --link-rate 400`: convergence | 3,000 | 2,356, 2,111, 2,212 | 14,281, 16,110, 24,613 | Yes |
+| Its elections | 0 | 0, 0, 0 | 0, 1, 0 | Yes |
+| Its acknowledgement p99 | 100 | 107, 115, 71 | 5,720, 8,706, 12,106 | **No** |
+| Its snapshot bytes; the wasted share | 10% wasted | 84 MB; under 0.01% | 1.7 to 1.8 GB | Yes |
+| Its violations | 0 | 0, 0, 0 | 2,698, 3,323, 3,097 | Yes |
+| `steady --duration 15s`: p99 | 20 | 171, 19.4, 19.6 | 34, 30, 26 | By the median only |
+| Its Mbit/s per controller | 100 | 56, 71, 73 | 166, 168, 167 | Yes |
+| Its thousands of packets/s in all | 300 | 177, 266, 269 | 278, 287, 286 | Yes |
+| Its controller CPU, mean | 1.2 cores | 1.5, 1.8, 1.8 | 1.8, 1.8, 1.8 | **No** |
+| Its controller memory | 1,024 MiB | 771 to 782 | 756 to 765 | Yes |
+
+The following are single runs on another machine of that kind, whose host took up to 0.4 cores.
+
+| Figure | Target | Measured | Met |
+|---|---|---|---|
+| `crash-leader --fault-count 10`: fault-window p99; recovery-window p99 | 25; 25 | 43 / 69; 32 / 40 | **No** |
+| `pause-leader --fault-count 10`: fault-window p99; recovery-window p99 | 100; 25 | 65 / 71; 24 / 36 | Yes; by the median only |
+| Worst single change in those crashes; pauses | 250 | 107 / 154; 133 / 150 | Yes |
+| Steady p99 between those crashes; pauses | 20 | 31; 23 | **No** |
+| Ten crashes with `--packet-loss 0.5`: fault-window p99 | 75 | 51 / 102 | By the median only |
+| Steady p99 between them | 50 | 53 | **No** |
+| False failovers, false elections and violations in those three series | 0 | 0 | Yes |
+
 ## Before `abd0186`
 
 ### `3f17e69` to `7ec2d18`

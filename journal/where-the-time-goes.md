@@ -111,3 +111,107 @@ Of the machine's 32 cores, 11.2 ran user code, 7.4 the kernel and 2.0 its packet
 ### What follows
 
 The machines mostly waited, and a third of the cores were idle, so the coordination has to change: no hold unless a resource is scarce, no send interval in the client, one sync per commit, and a takeover that does not queue its agents. The phases that none of these touches (`append`, `commit`, `notify`, `send`, `receive`) sum to 2.5 for the typical change, which is more than the whole limit. They are wake-ups and packets on busy cores, and sending without a hold adds packets.
+
+## After the speed work
+
+Commit `74e38f4`: [no hold](send-at-once.md), [one sync per commit](one-sync-per-commit.md) and [fewer waits in a takeover](commit-path-waits.md). The machine was of the same kind, and its driver also ran `b605e35`, through `--binary`.
+
+**A change took 5.5 / 17.1, beside a limit of 0.7 / 3 to 4.5. The p99 after a crash gained nothing in these three pairs, and a fifth in a series of ten crashes. Every target is missed.**
+
+### The runs, alternately with the release
+
+No run was discarded, and none had a violation, a redundant write or a false failover. Runs 7 and 8 have `--fault-count 10`, on another machine; their fault figures are the median and, in brackets, the worst. `9b712a8` adds a signal for admission to `74e38f4`.
+
+| Run | Commit | Stolen cores | Steady | Floor | p99 after the crash | Last sweep | Acknowledgement | Cores per controller; of the fleets | Packets/s |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `b605e35` | 0.6 | 16.1 / 32.2 | 1.6 / 5.0 | 30.8 | 75 | 5.9 / 13.2 | 1.82; 11.3 | 263,000 |
+| 2 | `74e38f4` | 0.4 | 5.6 / 16.3 | 1.6 / 4.4 | 31.1 | 84 | 3.7 / 10.4 | 2.19; 11.7 | 410,000 |
+| 3 | `b605e35` | 1.0 | 15.9 / 28.7 | 1.6 / 3.7 | 33.1 | 60 | 6.1 / 12.6 | 1.77; 11.0 | 262,000 |
+| 4 | `74e38f4` | 0.1 | 5.5 / 17.1 | 1.5 / 4.7 | 32.5 | 58 | 3.6 / 12.6 | 2.25; 11.7 | 416,000 |
+| 5 | `b605e35` | 1.2 | 16.1 / 32.2 | 1.7 / 4.0 | 31.8 | 70 | 6.3 / 17.3 | 1.76; 11.0 | 261,000 |
+| 6 | `74e38f4` | 2.2 | 8.0 / 24.3 | 2.2 / 6.9 | 40.3 | 77 | 5.4 / 16.4 | 2.12; 11.4 | 390,000 |
+| 7 | `b605e35` | 0.16 | 15.2 / 32.1 | 1.5 / 3.7 | 30.8 (38.3) | 65 (77) | 5.2 / 11.2 | 1.81; 11.1 | 266,000 |
+| 8 | `9b712a8` | 0.04 | 4.7 / 13.7 | 1.5 / 4.2 | 24.7 (33.0) | 65 (90) | 3.2 / 9.2 | 2.17; 11.5 | 423,000 |
+
+The rest is from run 4, the run with phases that lost least, unless it says otherwise. [The limit](#the-limit) is counted as before. The median is 8 times the limit instead of 24, and the p99 4 to 6 times instead of 6 to 9.
+
+### Each phase now
+
+14,134 steady changes, and 10,000 in the 5 s after the crash.
+
+| Phase | Activity | p50 | p90 | p99 | Last | Mean of the fastest 90% | Mean of the slowest 1% | After the crash: p99 | Its slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|
+| `schedule` | Waiting | 0.13 | 0.72 | 2.7 | 7.1 | 0.29 | 0.60 | 2.7 | 0.71 |
+| `client` | Sending | 0.23 | 0.79 | 2.3 | 13.8 | 0.36 | 0.81 | 2.9 | 1.7 |
+| `admit` | Computing | 0.03 | 0.07 | 0.32 | 2.4 | 0.04 | 0.05 | 0.30 | 0.04 |
+| `propose` | Waiting | 0.22 | 1.0 | 1.9 | 11.3 | 0.39 | 0.73 | 2.0 | 1.9 |
+| `append` | Sending | 0.25 | 0.58 | 1.3 | 3.6 | 0.30 | 0.35 | 1.9 | 0.54 |
+| `disk_queue` | Disk | 0.05 | 0.17 | 0.39 | 1.5 | 0.07 | 0.08 | 0.44 | 0.08 |
+| `sync` | Disk | 0.62 | 1.1 | 2.1 | 4.3 | 0.70 | 0.74 | 2.8 | 2.0 |
+| `commit` | Sending | 0.19 | 0.52 | 1.8 | 4.6 | 0.27 | 0.31 | 1.9 | 0.54 |
+| `notify` | Sending | 0.29 | 1.3 | 3.9 | 9.2 | 0.50 | 0.53 | 3.3 | 0.08 |
+| `apply_queue` | Waiting | 0.03 | 1.2 | 4.6 | 8.7 | 0.29 | 2.8 | 10.0 | 11.3 |
+| `execute` | Computing | 0.12 | 0.28 | 1.2 | 2.9 | 0.16 | 0.27 | 1.1 | 0.94 |
+| `publish` | Computing | 0.18 | 1.2 | 2.9 | 8.4 | 0.38 | 1.4 | 3.8 | 3.4 |
+| `hold` | Waiting | 0.18 | 1.6 | 5.5 | 52.0 | 0.43 | 6.6 | 10.8 | 13.0 |
+| `send` | Sending | 0.32 | 0.64 | 2.3 | 5.9 | 0.38 | 0.57 | 2.3 | 0.76 |
+| `receive` | Sending | 0.47 | 2.9 | 9.0 | 19.7 | 0.83 | 5.8 | 9.8 | 3.5 |
+| `write` | Computing | 0.01 | 0.04 | 2.1 | 21.3 | 0.05 | 0.67 | 2.1 | 0.37 |
+| **Total** | | **5.5** | **9.6** | **17.1** | **60.6** | **5.5** | **22.2** | **32.5** | **40.8** |
+
+### Half of the machines, 90% and the last, now
+
+| Step | Half | 90% | Last | Long tail |
+|---|---|---|---|---|
+| The switches of a change with a fan-out above 1,000, steady | 5.2 / 9.2 | 7.3 / 16.4 | 9.4 / 25.5 | 2.1 / 9.1 |
+| The same after the crash | 5.9 / 12.8 | 8.3 / 33.5 | 10.5 / 42.4 | 2.2 / 8.9 |
+
+| Step of the takeover | Half | 90% | Last | Last in runs 2; 6 |
+|---|---|---|---|---|
+| The leader is given up | 3.4 | 3.5 | 3.5 | 2.0; 3.0 |
+| A new one is known | 15.3 | 16.6 | 16.6 | 11.7; 20.3 |
+| Its first commit is known | 18.9 | 21.9 | 21.9 | 12.9; 23.4 |
+| The session has ended | 12.1 | 19.1 | 25.4 | 34.7; 23.3 |
+| The new master has the `Hello` | 17.3 | 26.3 | 28.9 | 43.9; 31.1 |
+| It has applied the `Acquire` | 34.2 | 43.8 | 49.2 | 76.1; 49.5 |
+| It has encoded the snapshot | 35.6 | 47.6 | 53.5 | 78.9; 75.7 |
+| The agent has verified it | 36.4 | 48.7 | 57.8 | 84.0; 76.7 |
+
+### Computing, sending, on disk or waiting, now
+
+| The fastest 90% of the steady changes spent | Time | Share | On what |
+|---|---|---|---|
+| Sending | 2.6 | 48% | The delta and the agent's wake-up 1.2; three hops between controllers 1.1; the client 0.4 |
+| Waiting | 1.4 | 26% | A writer 0.4; earlier batches 0.4; the apply queue 0.3; the driver 0.3 |
+| On disk | 0.8 | 14% | One sync 0.7 |
+| Computing | 0.6 | 12% | Executing and publishing 0.5 |
+
+Of the 32 cores, 13.4 ran user code, 8.5 the kernel and 2.3 its packet processing; 0.8 were idle with a disk write outstanding, 6.9 were idle, and 0.1 were stolen.
+
+### Why the last are last now
+
+Runs 2; 4; 6.
+
+| The slowest 1%, by their longest phase | `hold` | `receive` | `apply_queue` | Other | Wide | Met a controller's collection | On the controller that had most |
+|---|---|---|---|---|---|---|---|
+| Steady, 142 or 143 changes | 28; 64; 55 | 93; 58; 35 | 8; 4; 39 | 13; 16; 14 | 34; 36; 27 | 71; 86; 104 | 45; 74; 71 |
+| After the crash, 100 changes | 50; 59; 36 | 10; 2; 58 | 38; 37; 2 | 2; 2; 4 | 11; 8; 15 | 86; 84; 25 | 85; 84; 80 |
+
+They waited for others, and about a quarter or fewer were wide. After the crash, four fifths were last on one controller of four. In the two quiet runs they waited for its apply loop or its writers, and as many met a garbage collection. That is a coincidence in time: no run had collections turned off.
+
+### What stands in the way
+
+| Figure | Target | Runs 2, 4, 6; run 8 | Obstacle, and the measurement that shows it |
+|---|---|---|---|
+| Steady p50 | 4 | 5.6, 5.5, 8.0; 4.7 | No phase dominates: the largest mean is 0.83, and half of the time is hops and wake-ups on a machine that is 76% busy. The bare probe alone takes 1.5. |
+| Steady p99 | 12 | 16.3, 17.1, 24.3; 13.7 | `hold`, `receive` and `apply_queue` are 15.2 of the slowest changes' 22.2. Half or more of those met a controller's collection. Even the driver's timer is 2.7 late at the p99. |
+| p99 after the crash | 12 | 31.1, 32.5, 40.3; 24.7 | One survivor falls behind: `apply_queue` and `hold` are 24.3 of the slowest changes' 40.8. In run 8 the p99 from the fault's second second is 14.0, so the excess is in the first. |
+| Last sweep | 25 | 84, 58, 77; 65 | The last `Hello` arrives at 29 to 44, already past the target, and the last `Acquire` is applied 18 to 32 later, although the first commit is known at 13 to 23. |
+| Packets/s | 400,000 | 410,000, 416,000, 390,000; 423,000 | The hold merged deltas. Without it there are about 55% more packets. The run below the target had 2.2 stolen cores. |
+| Cores per controller | 2 | 2.19, 2.25, 2.12; 2.17 | They rose by 0.4 with those packets. These runs took no CPU profile. |
+
+The next experiments are to align or avoid the controllers' collections, and to profile the slow survivor during the first second.
+
+### What got worse
+
+[Performance](../docs/performance.md#one-machine) has the runs of the other scenarios. `snapshot-storm` is 40 to 45% slower in both of two pairs, and exceeded its limit of 1,500 once. In single pairs, `agent-partition` converged 11% later, with an acknowledgement p99 of 157 instead of 95, and a controller's peak memory in runs 7 and 8 rose from 858 to 1,026 MiB. The causes were not investigated. `site-loss` was not run.
