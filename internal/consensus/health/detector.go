@@ -99,8 +99,8 @@ type Detector struct {
 	needsUpdate bool
 	// voteChangeCount counts the changes of this voter's votes since the last tick.
 	voteChangeCount int
-	suspects    []Suspect
-	leader      leaderWatch
+	suspects        []Suspect
+	leader          leaderWatch
 }
 
 // member is the state kept per member name, this detector's included.
