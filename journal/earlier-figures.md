@@ -191,3 +191,30 @@ Single runs. At `nalora` size, the commands ran against `holdfast dev --hypervis
 | `verify` of all switches | 1.8 s | |
 | The benchmark's import, without agents | 4.3 s (median) | 66 s |
 | `import --wait` into an empty cluster, until all switches are programmed | 9.4 and 9.5 s | |
+
+## Ten times Nalora before `b605e35`
+
+One run of commit `0a10f5a` at `nalora-10x`: 40,000 agents and 20,000 changes/s, on 114 machines of the kind [above](../docs/performance.md#separate-machines). Five voters with weight 0, 40 non-voters and the driver had 8 vCPUs, and 68 fleets 4 or 8.
+
+```sh
+holdfast bench --topology run --profile nalora-10x --scenario steady --voter-weight 0 --duration 75s --fault-log faults.jsonl
+```
+
+From 18 to 33 s after `load started`, the leader, another voter and 16 non-voters reached only each other. **The cluster collapsed.** Every surviving non-voter was stale within 4 s. Writes went on for 10 s and then stopped, and had not resumed 37 s after the heal. The machines were released before the evidence was collected, so the run has no report.
+
+| Figure | Target | Measured | Met |
+|---|---|---|---|
+| Longest time without a commit | Under 1,000 | No acknowledgement for at least 35 s, through 12 further terms | **No** |
+| Violations | 0 | Not counted; at the end, 14,700 of 40,000 agents had a master | **No** |
+| p99 through the site's loss | 300 | No convergence | **No** |
+| Steady p99; false failovers | 100; 0 | Not measured. The cluster kept up with 20,000 changes/s before the fault. | Not shown |
+| Import | | 88 s | |
+
+Two runs with the same intent, rate and fault had fewer non-voters, with 6 vCPUs and 1,000 agents each:
+
+| Commit | Non-voters | Violations | Longest time without a commit | Fault-window p99 | False failovers | Restart until ready (the target is 5 s) |
+|---|---|---|---|---|---|---|
+| `1dea3b9` | 15 | 0 | 97 | 2,069 | 6,734 | 26 s after SIGKILL |
+| `9645aa4` | 18 | 10,375 late changes | 283 | 41,094 | 13,986, of which 1,562 left the controller that got SIGTERM | 34 s after SIGKILL, 13 s after SIGTERM |
+
+In the second, the non-voters received the log but fell behind in applying it while the displaced agents connected. [journal/window-series.md](window-series.md#ten-times-nalora) has the observations. A [limit on packets](../docs/performance.md#a-site-loss-on-links-that-limit-packets) gave the same symptoms on one machine, and [journal/congestion-collapse.md](congestion-collapse.md) has the causes and their repair.

@@ -23,3 +23,5 @@ One run of the earlier schedule, at idle priority beside other work:
 **Not chosen.** Shorter scenarios would change the tests' workloads. Fixed sets of cores for each stage would not help against a host's steal time, and would leave cores idle when a stage ends.
 
 **Result.** `.ci/run` passed in 18 minutes from a fresh clone with a warm build cache, while the host withheld 17% of the machine in one sample. The target is 15. The computations took 218 s, of which about 140 were [one test](alternating-verdicts.md) that has since been repaired. The guests then took 831 s and the tests of deadlines 694 s, against 560 and 500 s in an earlier run of this schedule.
+
+With that test repaired, the next run passed in 704 s: 120 s for the computations, and then 563 s for the guests.
