@@ -59,8 +59,7 @@ Scenarios:` + scenarioHelp.String(),
 		Args: cobra.NoArgs,
 	}
 	values, format := addBenchFlags(command.Flags()), addFormatFlag(command, formatBrief)
-	command.MarkFlagsMutuallyExclusive("profile", "scale")
-	for _, name := range []string{"controllers", "non-voters", "fleets", "round-trip", "sync-delay", "controller-flag", "keep-directory", "underlay", "packet-loss", "packet-rate", "link-rate", "binary"} {
+	for _, name := range []string{"controllers", "non-voters", "zones", "fleets", "round-trip", "sync-delay", "controller-flag", "keep-directory", "underlay", "packet-loss", "packet-rate", "link-rate", "binary"} {
 		command.MarkFlagsMutuallyExclusive("topology", name)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -98,8 +97,8 @@ func limitHeapToMachine() {
 func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	f := new(benchFlags)
 	flags.SortFlags = false
-	flags.StringVar(&f.profile, "profile", "small", "size of the deployment: small, nalora or nalora-10x")
-	flags.Float64Var(&f.scale, "scale", 0, "size of the deployment as a `multiple` of nalora")
+	flags.StringVar(&f.profile, "profile", "small", "size of the deployment: small, nalora, region or nalora-10x")
+	flags.Float64Var(&f.scale, "scale", 0, "size of the deployment as a `multiple` of nalora, or of region with that --profile")
 	flags.StringVar(&f.scenario, "scenario", "crash-leader", "`name` of the scenario; with --topology the default is external")
 	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the workload and of the faults")
 	flags.IntVar(&f.Rate, "rate", 0, "changes per second (default: the profile's)")
@@ -107,7 +106,7 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 	flags.IntVar(&f.WatcherCount, "watchers", 0, "number of watchers of all changes; the checker verifies the first (default: 1 in chaos)")
 	flags.DurationVar(&f.Duration, "duration", 0, "least duration of the load (default: the scenario's)")
 	flags.IntVar(&f.FaultCount, "fault-count", 1, "repetitions of the scenario's fault")
-	flags.DurationVar(&f.Outage, "outage", 0, "length of the fault of agent-partition (default 20s), site-loss (10s) or site-partition (15s)")
+	flags.DurationVar(&f.Outage, "outage", 0, "length of the fault of agent-partition (default 20s), site-loss (10s), site-partition (15s) or zone-loss (35s)")
 	flags.BoolVar(&f.Fairness, "fairness", false, "add a 10,000-port tenant, and a 10,000-operation transaction every 5 s")
 	flags.StringVar((*string)(&f.BulkLoad), "bulk-load", "", "`load` to add in place of that of --fairness: tenant, transaction, both, flood, large-flood, churn, launch, list or backup")
 	flags.IntVar(&f.BulkPortCount, "bulk-ports", 0, "number of ports of the tenant of --bulk-load churn (default 10000) or launch (20000)")
@@ -119,9 +118,10 @@ func addBenchFlags(flags *pflag.FlagSet) *benchFlags {
 
 	flags.IntVar(&f.Local.VoterCount, "controllers", 5, "number of voting controllers")
 	flags.IntVar(&f.Local.NonVoterCount, "non-voters", 0, "number of non-voting controllers")
+	flags.IntVar(&f.Local.ZoneCount, "zones", 0, "number of zones that the controllers are spread over (default: 3 for region and zone-loss, otherwise none)")
 	flags.Uint32Var(&f.voterWeight, "voter-weight", 100, "each voter's share of the agents, where a non-voter's is 100")
 	flags.IntVar(&f.Local.FleetCount, "fleets", 0, "number of fleet processes (default: one per 1,000 agents)")
-	flags.DurationVar(&f.Local.RoundTrip, "round-trip", 0, "round-trip time to add between controllers")
+	flags.DurationVar(&f.Local.RoundTrip, "round-trip", 0, "round-trip time to add between controllers that share no zone (default: 2ms for region)")
 	flags.DurationVar(&f.Local.SyncDelay, "sync-delay", 0, "time to add to every fsync")
 	flags.BoolVar(&f.usesUnderlay, "underlay", false, "give each controller a network namespace, and count packets by cause; needs root")
 	flags.Float64Var(&f.conditions.LossPercent, "packet-loss", 0, "`percent` of all packets to drop; implies --underlay")
@@ -178,7 +178,12 @@ func (f *benchFlags) resolveOptions(flags *pflag.FlagSet) (err error) {
 		return err
 	}
 	if flags.Changed("scale") {
-		f.profile = "nalora-" + strconv.FormatFloat(f.scale, 'f', -1, 64) + "x"
+		if !flags.Changed("profile") {
+			f.profile = "nalora"
+		} else if f.profile != "nalora" && f.profile != "region" {
+			return fmt.Errorf("--scale needs --profile nalora or region, not %q", f.profile)
+		}
+		f.profile += "-" + strconv.FormatFloat(f.scale, 'f', -1, 64) + "x"
 	}
 	f.Profile, err = workload.ParseProfile(f.profile)
 	if err != nil {

@@ -31,12 +31,12 @@ several times; its processes then get consecutive ports.`,
 			if err != nil {
 				return err
 			}
-			roles := newTable(command.OutOrStdout(), "ROLE", "INDEX", "ADDRESS")
+			roles := newTable(command.OutOrStdout(), "ROLE", "INDEX", "ADDRESS", "ZONE")
 			for index, controller := range created.Controllers {
-				roles.addRow("controller", index, controller.APIAddress)
+				roles.addRow("controller", index, controller.APIAddress, controller.Zone)
 			}
 			for index, fleet := range created.Fleets {
-				roles.addRow("fleet", index, fleet.Address)
+				roles.addRow("fleet", index, fleet.Address, "")
 			}
 			return roles.Flush()
 		},
@@ -46,6 +46,7 @@ several times; its processes then get consecutive ports.`,
 	flags.StringSliceVar(&hosts.Voters, "controllers", nil, "`hosts` of the voting controllers")
 	flags.StringSliceVar(&hosts.NonVoters, "non-voters", nil, "`hosts` of the non-voting controllers")
 	flags.StringSliceVar(&hosts.Fleets, "fleets", nil, "`hosts` of the fleet processes")
+	flags.IntVar(&hosts.ZoneCount, "zones", 0, "number of zones, which the voters and the non-voters each take in turn; region and zone-loss need 3")
 	flags.IntVar(&hosts.FirstPort, "first-port", 7400, "first `port` on each host; a controller takes four and a fleet one")
 	requireFlags(command, "directory", "controllers", "fleets")
 	return command

@@ -36,6 +36,8 @@ type Options struct {
 	// VoterCount is the number of voting controllers. Default: 5.
 	VoterCount    int
 	NonVoterCount int
+	// ZoneCount is that of topology.AssignZones.
+	ZoneCount int
 	// BenchmarkFleetCount is the number of fleet addresses to put in the topology.
 	BenchmarkFleetCount int
 	// FeatureVersion is that of a new cluster. Default: the highest that Binary supports.
@@ -44,8 +46,8 @@ type Options struct {
 	ControllerArguments []string
 	// ProxyPeers routes peer connections through proxies in this process, for network faults.
 	ProxyPeers bool
-	// RoundTrip is added between every two controllers, and requires ProxyPeers. It applies from
-	// their first packet, because a controller takes the least recent round trip for the distance.
+	// RoundTrip is added between every two controllers that share no zone, and requires ProxyPeers.
+	// It applies from their first packet, because a controller takes the least recent round trip for the distance.
 	RoundTrip time.Duration
 	// ProxySleep is the proxies' link.Path.Sleep.
 	ProxySleep func(time.Duration)
@@ -94,7 +96,11 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	if err == nil && options.RoundTrip > 0 {
 		for _, controller := range c.Controllers {
-			c.DelayInbound(controller, options.RoundTrip/2)
+			for _, peer := range c.Controllers {
+				if peer.Zone == "" || peer.Zone != controller.Zone {
+					c.GetLink(peer, controller).AddDelay(options.RoundTrip / 2)
+				}
+			}
 		}
 	}
 	for _, controller := range c.Controllers {
@@ -195,6 +201,7 @@ func (c *Cluster) createTopology(ctx context.Context, options Options) (err erro
 			return err
 		}
 	}
+	c.Topology.AssignZones(options.ZoneCount)
 	for range options.BenchmarkFleetCount {
 		address, err := c.ports.ReserveFreeAddress()
 		if err != nil {

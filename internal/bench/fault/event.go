@@ -44,6 +44,9 @@ const (
 	Stale       Action = "stale"
 )
 
+// ZoneLoss is the action that a report gives for the events with InZoneLoss.
+const ZoneLoss Action = "zone_loss"
+
 // NeedsProxies reports whether the action requires cluster.Options.ProxyPeers.
 func (a Action) NeedsProxies() bool {
 	return a == Isolate || a == BlockInbound || a == BlockOutbound || a == Lag
@@ -75,6 +78,8 @@ type Event struct {
 	Voter       bool
 	WasLeader   bool
 	Hypervisors []string
+	// InZoneLoss makes the event one fault with its neighbors that have it too.
+	InZoneLoss bool
 
 	// Start is just before the injection, and Injected just after it.
 	Start, Injected time.Time
@@ -84,6 +89,13 @@ type Event struct {
 	Available time.Time
 	// Recovered is when the controller was current again.
 	Recovered time.Time
+}
+
+// Explains reports whether detected can be the fault that the announced event e asked for.
+func (e Event) Explains(detected Event) bool {
+	// The polls date a fault by the last answer before it, and the machines' clocks differ.
+	const earliness = time.Second
+	return detected.Controller == e.Controller && Interval{e.Start.Add(-earliness), e.End}.Contains(detected.Start)
 }
 
 // Interval is the time from Start to End.

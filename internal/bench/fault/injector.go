@@ -54,8 +54,8 @@ type Injector struct {
 	mutex  sync.Mutex
 	random *rand.Rand
 	// claimed has the indexes of controllers.
-	claimed map[int]bool
-	events  []Event
+	claimed           map[int]bool
+	events, announced []Event
 }
 
 // NewInjector returns an injector whose random choices follow seed. local may
@@ -97,13 +97,28 @@ func (i *Injector) AnnounceFault(ctx context.Context, controllers []topology.Con
 	if err != nil {
 		return err
 	}
-	i.logger.Info("fault due", "action", action, "controller", controllers[index].Name, "unix_ms", time.Now().UnixMilli(), "duration_ms", duration.Milliseconds())
+	i.AnnounceFaultAt(controllers[index], action, time.Now(), duration)
 	time.AfterFunc(duration, func() {
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
 		delete(i.claimed, index)
 	})
 	return nil
+}
+
+// AnnounceFaultAt logs that the operator of controller is to apply action at start.
+func (i *Injector) AnnounceFaultAt(controller topology.Controller, action Action, start time.Time, duration time.Duration) {
+	i.logger.Info("fault due", "action", action, "controller", controller.Name, "unix_ms", start.UnixMilli(), "duration_ms", duration.Milliseconds())
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.announced = append(i.announced, Event{Action: action, Controller: controller.Name, Start: start, End: start.Add(duration)})
+}
+
+// GetAnnouncedEvents returns the announced faults, with their planned Start and End.
+func (i *Injector) GetAnnouncedEvents() []Event {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return slices.Clone(i.announced)
 }
 
 func (i *Injector) claimIndex(ctx context.Context, controllers []topology.Controller, target Target) (index int, err error) {
@@ -178,6 +193,19 @@ func (i *Injector) PartitionSite(ctx context.Context, site []*cluster.Controller
 		group.Go(func() error {
 			return i.runFault(ctx, PartitionSite, controller, duration, func() (func() error, error) { return controller.Host.DropOutside(hosts) })
 		})
+	}
+	return group.Wait()
+}
+
+// SilenceZone is PartitionSite for the controllers of zone. Without an underlay it pauses them.
+func (i *Injector) SilenceZone(ctx context.Context, zone string, duration time.Duration) error {
+	site := slices.DeleteFunc(slices.Clone(i.cluster.Controllers), func(controller *cluster.Controller) bool { return controller.Zone != zone })
+	if site[0].Host != nil {
+		return i.PartitionSite(ctx, site, duration)
+	}
+	var group errgroup.Group
+	for _, controller := range site {
+		group.Go(func() error { return i.InjectController(ctx, Pause, controller, duration) })
 	}
 	return group.Wait()
 }

@@ -20,6 +20,15 @@ type TenantLatency struct {
 	Windows
 }
 
+// PeriodLatency covers the changes that were scheduled in one part of the load, by the size of their tenant.
+type PeriodLatency struct {
+	Name  string       `json:"name"`
+	AtMs  float64      `json:"at_ms"`
+	EndMs float64      `json:"end_ms"`
+	Small Distribution `json:"small"`
+	Large Distribution `json:"large"`
+}
+
 // FleetLatency ends at the last affected switch of one fleet.
 type FleetLatency struct {
 	Name string `json:"name"`
@@ -69,12 +78,21 @@ func (r *Report) findMedianFleet() int {
 	return slices.Index(p99s, slices.Sorted(slices.Values(p99s))[len(p99s)/2])
 }
 
-// listBreakdown returns the rows of the tenants, the median fleet and the floor.
+// listBreakdown returns the rows of the tenants, the periods, the median fleet and the floor.
 func (r *Report) listBreakdown() (rows []latencyRow) {
 	if tenants := r.LatencyMsByTenant; len(tenants.Large) > 0 {
 		rows = append(rows, latencyRow{"small tenants", tenants.Small.All})
 		for _, tenant := range tenants.Large {
 			rows = append(rows, latencyRow{"tenant " + tenant.Tenant, tenant.All})
+		}
+		if len(r.LatencyMsByPeriod) > 0 && tenants.Small.Fault.Count > 0 {
+			rows = append(rows, latencyRow{"fault, small", tenants.Small.Fault}, latencyRow{"fault, largest", tenants.Large[0].Fault})
+		}
+	}
+	for _, period := range r.LatencyMsByPeriod {
+		rows = append(rows, latencyRow{period.Name + ", small", period.Small})
+		if period.Large.Count > 0 {
+			rows = append(rows, latencyRow{period.Name + ", large", period.Large})
 		}
 	}
 	if len(r.LatencyMsByFleet) > 1 {

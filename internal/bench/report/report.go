@@ -16,6 +16,7 @@ type Report struct {
 	Controllers       []Controller    `json:"controllers"`
 	LatencyMsByFleet  []FleetLatency  `json:"latency_ms_by_fleet"`
 	LatencyMsByTenant TenantLatencies `json:"latency_ms_by_tenant"`
+	LatencyMsByPeriod []PeriodLatency `json:"latency_ms_by_period,omitempty"`
 	// FloorMs is nil if no probe arrived.
 	FloorMs *Floor `json:"floor_ms,omitempty"`
 	// PhasesMs is nil if the controllers and the fleets recorded no phases.

@@ -103,7 +103,7 @@ func (r *Report) AddTimeline(t *Timeline) {
 // groupEvents puts consecutive events into one group if they are one fault of several controllers.
 func groupEvents(events []fault.Event) (groups [][]fault.Event) {
 	for _, event := range events {
-		if last := len(groups) - 1; last >= 0 && event.Action == groups[last][0].Action && event.Start.Sub(groups[last][0].Start) < simultaneity {
+		if last := len(groups) - 1; last >= 0 && isOneFault(groups[last][0], event) {
 			groups[last] = append(groups[last], event)
 		} else {
 			groups = append(groups, []fault.Event{event})
@@ -112,9 +112,13 @@ func groupEvents(events []fault.Event) (groups [][]fault.Event) {
 	return groups
 }
 
-// getFaultWindow covers all of a fault of agents, whose changes wait for its end.
+func isOneFault(first, later fault.Event) bool {
+	return first.InZoneLoss && later.InZoneLoss || first.Action == later.Action && later.Start.Sub(first.Start) < simultaneity
+}
+
+// getFaultWindow covers all of a fault of agents alone, whose changes wait for its end.
 func getFaultWindow(event fault.Event) fault.Interval {
-	if event.Controller == "" && event.End.Sub(event.Start) > faultWindow {
+	if event.Controller == "" && !event.InZoneLoss && event.End.Sub(event.Start) > faultWindow {
 		return fault.Interval{Start: event.Start, End: event.End}
 	}
 	return fault.Interval{Start: event.Start, End: event.Start.Add(faultWindow)}
@@ -176,6 +180,9 @@ func (t *Timeline) describeFault(events []fault.Event) (described Fault) {
 	var recoveryWindows []fault.Interval
 	first := events[0]
 	described = Fault{Action: first.Action, AtMs: ToMilliseconds(first.Start.Sub(t.Load.Start))}
+	if first.InZoneLoss {
+		described.Action = fault.ZoneLoss
+	}
 	last := slices.MaxFunc(events, func(a, b fault.Event) int { return a.End.Compare(b.End) })
 	described.EndMs = ToMilliseconds(last.End.Sub(t.Load.Start))
 	t.describeConvergence(&described, last)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/bench/checker"
 	"github.com/nalora-cloud/holdfast/internal/bench/history"
@@ -23,7 +24,7 @@ func (r *run) measureFleets(timeline *report.Timeline, deliveries []checker.Deli
 	}
 }
 
-// measureTenants sets the report's LatencyMsByTenant. A tenant is large if it is at any time of the run.
+// measureTenants sets the report's LatencyMsByTenant and LatencyMsByPeriod. A tenant is large if it is at any time of the run.
 func (r *run) measureTenants(timeline *report.Timeline, deliveries []checker.Delivery) {
 	var ownership workload.Ownership
 	owners := make([]*workload.TenantSize, len(r.evidence.Calls))
@@ -32,16 +33,35 @@ func (r *run) measureTenants(timeline *report.Timeline, deliveries []checker.Del
 	}
 	var small []report.Change
 	large := map[*workload.TenantSize][]report.Change{}
+	// A period has the latencies of the small tenants and those of the large ones.
+	periods := make([]struct{ small, large []time.Duration }, len(r.workload.Periods))
 	for index := r.setupCount; index < len(owners); index++ {
 		call, owner := &r.evidence.Calls[index], owners[index]
 		finished := r.getFinishTime(call, deliveries[index])
-		switch {
-		case finished == 0:
-		case owner != nil && owner.IsLarge():
-			large[owner] = append(large[owner], r.newChange(call, deliveries[index], finished))
-		case !r.workload.Changes[index-r.setupCount].Bulk:
-			small = append(small, r.newChange(call, deliveries[index], finished))
+		planned := &r.workload.Changes[index-r.setupCount]
+		isLarge := owner != nil && (owner.IsLarge() || slices.Contains(r.workload.LargeTenants, owner.Name))
+		if finished == 0 || planned.Bulk && !isLarge {
+			continue
 		}
+		change := r.newChange(call, deliveries[index], finished)
+		if isLarge {
+			large[owner] = append(large[owner], change)
+		} else {
+			small = append(small, change)
+		}
+		for periodIndex, period := range r.workload.Periods {
+			if latencies := &periods[periodIndex]; period.Contains(planned.At) && isLarge {
+				latencies.large = append(latencies.large, change.Latency)
+			} else if period.Contains(planned.At) {
+				latencies.small = append(latencies.small, change.Latency)
+			}
+		}
+	}
+	for index, period := range r.workload.Periods {
+		r.report.LatencyMsByPeriod = append(r.report.LatencyMsByPeriod, report.PeriodLatency{
+			Name: period.Name, AtMs: report.ToMilliseconds(period.Start), EndMs: report.ToMilliseconds(period.End),
+			Small: report.NewDistribution(periods[index].small), Large: report.NewDistribution(periods[index].large),
+		})
 	}
 	result := &r.report.LatencyMsByTenant
 	result.Small = timeline.SplitWindows(small)

@@ -123,6 +123,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 			return err
 		}
 	}
+	r.markZoneLoss()
 	if r.Scenario.Idle && r.report.SwitchWrites > 0 {
 		message := fmt.Sprintf("the switches were written %d times while the intent did not change", r.report.SwitchWrites)
 		r.report.AddViolation(checker.Violation{Promise: "P2", Kind: kindIdleWrite, Message: message})
@@ -154,7 +155,7 @@ func (r *run) addExternalEvents() (err error) {
 	}
 	r.events = append(r.events, declared...)
 	for _, event := range undeclared {
-		if r.Scenario.DetectsFaults {
+		if r.Scenario.DetectsFaults || slices.ContainsFunc(r.announcedEvents, func(announced fault.Event) bool { return announced.Explains(event) }) {
 			r.events = append(r.events, event)
 		} else {
 			r.addWarning(fmt.Sprintf("%s was %s from %v to %v of the load, without a declared fault", event.Controller, event.Action,
@@ -162,25 +163,20 @@ func (r *run) addExternalEvents() (err error) {
 		}
 	}
 	slices.SortFunc(r.events, func(a, b fault.Event) int { return a.Start.Compare(b.Start) })
-	r.checkReplayedFaults()
+	r.checkAnnouncedFaults()
 	return nil
 }
 
-// checkReplayedFaults warns if the controllers on other machines had fewer faults than the replay asks for.
-func (r *run) checkReplayedFaults() {
-	var plannedCount, seenCount int
-	for _, planned := range r.workload.Faults {
-		if !fault.Action(planned.Action).TargetsAgents() {
-			plannedCount++
-		}
-	}
+// checkAnnouncedFaults warns if the controllers on other machines had fewer faults than the scenario asked for.
+func (r *run) checkAnnouncedFaults() {
+	plannedCount, seenCount := len(r.announcedEvents), 0
 	for _, event := range r.events {
 		if event.Controller != "" {
 			seenCount++
 		}
 	}
 	if seenCount < plannedCount {
-		r.addWarning(fmt.Sprintf("the replay has %d faults of controllers, but the polls and the fault log show %d", plannedCount, seenCount))
+		r.addWarning(fmt.Sprintf("the %s has %d faults of controllers, but the polls and the fault log show %d", r.Scenario.Name, plannedCount, seenCount))
 	}
 }
 
@@ -196,7 +192,7 @@ func (r *run) runScenario(ctx context.Context) {
 	if err := r.Scenario.Run(ctx, environment); err != nil {
 		r.report.AddViolation(checker.Violation{Kind: kindScenarioFailed, Message: err.Error()})
 	}
-	r.events, r.stalls = environment.Injector.GetEvents(), environment.Stalls
+	r.events, r.announcedEvents, r.stalls = environment.Injector.GetEvents(), environment.Injector.GetAnnouncedEvents(), environment.Stalls
 	if len(r.events) > 0 && r.events[0].Action == fault.ColdStart {
 		r.events[0].Start = r.loadInterval.Start // Those agents were also absent for the very first change.
 	}

@@ -64,7 +64,7 @@ func (r *run) runLocally(ctx context.Context, body func(context.Context) error) 
 	}
 	options := cluster.Options{
 		Directory: r.Local.Directory, RuntimeDirectory: runtimeDirectory, Binary: r.Local.Binary, Launcher: r.Local.Launcher,
-		VoterCount: r.Local.VoterCount, NonVoterCount: r.Local.NonVoterCount,
+		VoterCount: r.Local.VoterCount, NonVoterCount: r.Local.NonVoterCount, ZoneCount: r.Local.ZoneCount,
 		BenchmarkFleetCount: r.getLocalFleetCount(),
 		ControllerArguments: r.Local.ControllerArguments,
 		ProxyPeers:          r.Scenario.NeedsProxies || r.Local.RoundTrip > 0,

@@ -83,7 +83,9 @@ type LocalOptions struct {
 	Directory string
 	// VoterCount defaults to 5, and FleetCount to one per 1,000 agents.
 	VoterCount, NonVoterCount, FleetCount int
-	// RoundTrip is added between every two controllers.
+	// ZoneCount defaults to 3 for the profile region and the scenario zone-loss, and otherwise to no zones.
+	ZoneCount int
+	// RoundTrip is added between every two controllers that share no zone. Default: 2 ms for the profile region.
 	RoundTrip time.Duration
 	// SyncDelay is added to every fsync of the controllers.
 	SyncDelay time.Duration
@@ -97,6 +99,16 @@ func (o *Options) applyDefaults() error {
 	if o.Replay != nil {
 		o.Profile, o.Scenario = workload.Profile{Name: "replay"}, scenario.NewReplay(o.Replay)
 	}
+	if o.Profile.IsRegion() {
+		o.Scenario.LeadIn, o.Scenario.DefaultDuration = workload.RegionLeadIn, max(o.Scenario.DefaultDuration, workload.RegionLeadIn)
+		if o.Topology == nil {
+			setDefault(&o.Local.RoundTrip, regionRoundTrip)
+		}
+	}
+	needsZones := o.Profile.IsRegion() || o.Scenario.LosesZone
+	if needsZones {
+		setDefault(&o.Local.ZoneCount, workload.ZoneCount)
+	}
 	setDefault(&o.Duration, o.Scenario.DefaultDuration)
 	setDefault(&o.WatcherCount, o.Scenario.WatcherCount)
 	setDefault(&o.FaultCount, 1)
@@ -106,19 +118,19 @@ func (o *Options) applyDefaults() error {
 	o.Fairness = o.Fairness || o.BulkLoad != ""
 	if o.Outage != 0 {
 		if o.Outage < 0 || o.Scenario.Outage == 0 {
-			return fmt.Errorf("an outage (%v) must be positive, and needs scenario agent-partition, site-loss or site-partition, not %s", o.Outage, o.Scenario.Name)
+			return fmt.Errorf("an outage (%v) must be positive, and needs scenario agent-partition, site-loss, site-partition or zone-loss, not %s", o.Outage, o.Scenario.Name)
 		}
 		o.Scenario.Outage = o.Outage
 	}
 	if o.Scenario.FullSnapshots {
 		o.AgentTuning.SnapshotEncoding = agent.SnapshotFull
 	}
-	voterCount := o.Local.VoterCount
+	voterCount, zoneCount := o.Local.VoterCount, o.Local.ZoneCount
 	if o.Topology != nil {
-		voterCount = o.Topology.GetVoterCount()
+		voterCount, zoneCount = o.Topology.GetVoterCount(), o.Topology.CountZones()
 	}
 	switch {
-	case min(o.Rate, o.BulkPortCount, o.BulkRate, o.ClientCount, o.WatcherCount, o.OpenVSwitchCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount) < 0 || min(o.Duration, o.Local.RoundTrip, o.Local.SyncDelay) < 0:
+	case min(o.Rate, o.BulkPortCount, o.BulkRate, o.ClientCount, o.WatcherCount, o.OpenVSwitchCount, o.FaultCount, o.Local.VoterCount, o.Local.NonVoterCount, o.Local.FleetCount, zoneCount) < 0 || min(o.Duration, o.Local.RoundTrip, o.Local.SyncDelay) < 0:
 		return errors.New("the rate, the counts and the durations must not be negative")
 	case o.BulkLoad != "" && !slices.Contains(workload.BulkLoads, o.BulkLoad):
 		return fmt.Errorf("bulk load %q must be one of %q", o.BulkLoad, workload.BulkLoads)
@@ -130,6 +142,10 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("the agent fraction must be above 0 and at most 1, not %v", o.AgentFraction)
 	case voterCount < o.Scenario.MinVoterCount:
 		return fmt.Errorf("scenario %s needs at least %d voting controllers, not %d", o.Scenario.Name, o.Scenario.MinVoterCount, voterCount)
+	case needsZones && zoneCount != workload.ZoneCount && (o.Topology != nil || o.Scenario.LosesZone):
+		return fmt.Errorf("profile %s with scenario %s needs %d zones, not %d; see the flag --zones", o.Profile.Name, o.Scenario.Name, workload.ZoneCount, zoneCount)
+	case o.Scenario.LosesZone && o.FaultCount > 1:
+		return fmt.Errorf("scenario %s cannot be repeated %d times, because the workload evacuates the zone once", o.Scenario.Name, o.FaultCount)
 	case o.Topology != nil && !o.Scenario.Remote:
 		return fmt.Errorf("scenario %s injects faults into controllers, which a run with a topology cannot do; use scenario external", o.Scenario.Name)
 	case o.Scenario.SelectLate != nil && !o.Scenario.IsRepeatable() && o.FaultCount > 1:

@@ -58,7 +58,7 @@ type run struct {
 	startLateAgents              func() error
 	loadInterval                 fault.Interval
 	events                       []fault.Event
-	stalls                       []fault.Event
+	stalls, announcedEvents      []fault.Event
 	evidence                     history.Run
 	setupCount                   int // The number of setup calls that precede the changes in evidence.Calls.
 	snapshots                    []benchfleet.Snapshot
@@ -109,7 +109,7 @@ func Run(ctx context.Context, options Options) (result *report.Report, err error
 func (r *run) generateWorkload(hasServices bool) {
 	r.Logger.Info("generating the workload", "profile", r.Profile.Name, "scenario", r.Scenario.Name, "seed", r.Seed)
 	options := workload.Options{
-		Profile: r.Profile, Seed: r.Seed, Rate: r.Rate, Services: hasServices,
+		Profile: r.Profile, Seed: r.Seed, Rate: r.Rate, Services: hasServices, ZoneLoss: r.Scenario.GetZoneLoss(),
 		Fairness: r.Fairness, BulkLoad: r.BulkLoad, BulkPortCount: r.BulkPortCount, BulkRate: r.BulkRate,
 	}
 	if !r.Scenario.Idle {
@@ -155,7 +155,9 @@ func (r *run) gatherEvidence(ctx context.Context) (err error) {
 		return err
 	}
 
-	for _, runPhase := range []func(context.Context) error{r.assignWeights, r.importIntent, r.limitLinks, r.prepareAgents, r.driveLoad, r.collectEvidence} {
+	for _, runPhase := range []func(context.Context) error{
+		r.waitForZones, r.assignWeights, r.importIntent, r.moveLeaderToFirstZone, r.limitLinks, r.prepareAgents, r.driveLoad, r.collectEvidence,
+	} {
 		if err := runPhase(ctx); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/bench/fault"
 	"github.com/nalora-cloud/holdfast/internal/bench/phase"
 	"github.com/nalora-cloud/holdfast/internal/bench/report"
 	"github.com/nalora-cloud/holdfast/internal/bench/runner"
@@ -124,6 +125,22 @@ func checkTakeover(t *testing.T, result *report.Report) {
 	}
 }
 
+func checkZoneLoss(t *testing.T, result *report.Report) {
+	t.Helper()
+	require.Len(t, result.Faults, 2)
+	lost, crash := result.Faults[0], result.Faults[1]
+	require.Equal(t, fault.ZoneLoss, lost.Action)
+	require.Contains(t, lost.Targets, "34 agents")
+	// On a loaded machine, the leadership can have moved to the zone with one voter.
+	require.GreaterOrEqual(t, len(lost.Targets), 3)
+	require.Positive(t, lost.AgentsMoved)
+	require.Equal(t, fault.Kill, crash.Action)
+	require.Greater(t, crash.AtMs, lost.AtMs+8000)
+	require.Greater(t, result.UnreachableLatencyMs.All.Max, 7000.0)
+	require.Equal(t, "evacuation", result.LatencyMsByPeriod[0].Name)
+	require.Positive(t, result.LatencyMsByPeriod[0].Small.Count)
+}
+
 func TestScenarios(t *testing.T) {
 	t.Parallel()
 	for _, tested := range scenario.All {
@@ -135,6 +152,9 @@ func TestScenarios(t *testing.T) {
 			flags := []string{"--profile", "small", "--scenario", tested.Name, "--seed", "1", "--duration", "8s"}
 			if strings.HasPrefix(tested.Name, "site-") {
 				flags = append(flags, "--non-voters", "2")
+			}
+			if tested.LosesZone {
+				flags = append(flags, "--non-voters", "3", "--outage", "8s")
 			}
 			var result *report.Report
 			if tested.NeedsUnderlay || tested.PrefersUnderlay && underlay.CheckAvailable() == nil {
@@ -158,6 +178,8 @@ func TestScenarios(t *testing.T) {
 				if result.BytesPerSecondByCause["delta"] == 0 {
 					t.Errorf("the bytes per second by cause are %v, expected some deltas", result.BytesPerSecondByCause)
 				}
+			case "zone-loss":
+				checkZoneLoss(t, result)
 			case "soak", "stalls":
 				if result.StallMs.Count == 0 {
 					t.Error("no process was stalled")

@@ -61,7 +61,7 @@ func (r *run) assignWeights(ctx context.Context) error {
 				return fmt.Errorf("set the weight of %s: %w", controller.Name, err)
 			}
 		}
-		candidates = append(candidates, protocol.Controller{Name: controller.Name, Weight: float64(weight)})
+		candidates = append(candidates, protocol.Controller{Name: controller.Name, Weight: float64(weight), Zone: controller.Zone})
 	}
 	r.preferences = make(map[string][]string, len(r.hypervisors))
 	for _, hypervisor := range r.hypervisors {

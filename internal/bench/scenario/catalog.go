@@ -91,6 +91,7 @@ var All = []Scenario{
 		Name: "site-partition", Description: "The same controllers reach only each other for 15 s, or --outage.",
 		MinVoterCount: 5, NeedsUnderlay: true, Outage: 15 * time.Second, runFault: runSitePartition, faultDuration: ConvergenceTimeout,
 	},
+	newZoneLoss(),
 	{
 		Name: "external", Description: "With --topology: detect the faults that you inject.",
 		DefaultDuration: time.Minute, Remote: true, DetectsFaults: true, runScript: runNoFault,

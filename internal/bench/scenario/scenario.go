@@ -15,11 +15,12 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/fault"
 	"github.com/nalora-cloud/holdfast/internal/bench/process"
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
+	"github.com/nalora-cloud/holdfast/internal/bench/workload"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
-	// leadIn is the steady load before the first fault.
+	// leadIn is the least load before the first fault.
 	leadIn = 5 * time.Second
 	// RecoveryWindow is the least time for which the load continues after a controller's return.
 	RecoveryWindow = 5 * time.Second
@@ -38,6 +39,10 @@ type Scenario struct {
 	MinVoterCount int
 	// Outage is the length of the fault, in the scenarios that let the user change it. It is 0 in the others.
 	Outage time.Duration
+	// LeadIn, if above 5 s, is the load before the first fault.
+	LeadIn time.Duration
+	// LosesZone requires workload.ZoneCount zones, and a workload with the ZoneLoss of GetZoneLoss.
+	LosesZone bool
 	// SelectLate, if set, returns the hypervisors whose agents first start lateStart into the load.
 	SelectLate func(hypervisors []string) []string
 	lateStart  time.Duration
@@ -95,8 +100,8 @@ type Environment struct {
 	Duration time.Duration
 	// FaultCount is the number of repetitions of the fault.
 	FaultCount int
-	// Outage is that of the Scenario.
-	Outage time.Duration
+	// Outage and LeadIn are those of the Scenario.
+	Outage, LeadIn time.Duration
 
 	// Stalls receives each stall of the scenarios soak and stalls. That of a fleet has no Controller.
 	Stalls []fault.Event
@@ -122,15 +127,28 @@ func (s Scenario) IsRepeatable() bool { return s.runFault != nil }
 
 // EstimateMaxDuration returns how much load to prepare. Run normally returns much earlier.
 func (s Scenario) EstimateMaxDuration(duration time.Duration, faultCount int) time.Duration {
+	if s.LosesZone {
+		return max(duration, s.GetZoneLoss().End+s.faultDuration)
+	}
 	if s.runFault == nil {
 		return max(duration, s.faultDuration)
 	}
-	return max(duration, leadIn+recoveryAllowance+time.Duration(faultCount)*(s.Outage+s.faultDuration+recoveryAllowance*3/4))
+	return max(duration, s.getLeadIn()+recoveryAllowance+time.Duration(faultCount)*(s.Outage+s.faultDuration+recoveryAllowance*3/4))
+}
+
+func (s Scenario) getLeadIn() time.Duration { return max(s.LeadIn, leadIn) }
+
+// GetZoneLoss returns the time in which the zone is silent. It is empty unless LosesZone.
+func (s Scenario) GetZoneLoss() workload.Period {
+	if !s.LosesZone {
+		return workload.Period{}
+	}
+	return workload.Period{Start: s.getLeadIn(), End: s.getLeadIn() + s.Outage}
 }
 
 // Run runs the scenario beside the load, and returns when the load may stop.
 func (s Scenario) Run(ctx context.Context, environment *Environment) error {
-	environment.Outage = s.Outage
+	environment.Outage, environment.LeadIn = s.Outage, s.getLeadIn()
 	run := s.runScript
 	if run == nil {
 		run = s.repeatFault
@@ -149,7 +167,7 @@ func (s Scenario) Run(ctx context.Context, environment *Environment) error {
 }
 
 func (s Scenario) repeatFault(ctx context.Context, environment *Environment) error {
-	if err := environment.sleepUntilOffset(ctx, leadIn); err != nil {
+	if err := environment.sleepUntilOffset(ctx, environment.LeadIn); err != nil {
 		return err
 	}
 	for range environment.FaultCount {

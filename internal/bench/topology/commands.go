@@ -33,7 +33,7 @@ func (t *Topology) BuildControllerArguments(index int, dataDirectory, runtimeDir
 			peers = append(peers, peer.PeerAddress)
 		}
 	}
-	return []string{"controller",
+	arguments := []string{"controller",
 		"--name", controller.Name,
 		"--data-directory", dataDirectory,
 		"--runtime-directory", runtimeDirectory,
@@ -47,6 +47,10 @@ func (t *Topology) BuildControllerArguments(index int, dataDirectory, runtimeDir
 		"--key-file", files.KeyFile,
 		"--peers", strings.Join(peers, ","),
 	}
+	if controller.Zone != "" {
+		arguments = append(arguments, "--zone", controller.Zone)
+	}
+	return arguments
 }
 
 // FormatAgentSeeds returns the value of the --controllers flag of an agent or a fleet.

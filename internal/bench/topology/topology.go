@@ -21,6 +21,9 @@ import (
 const (
 	fileName      = "topology.json"
 	formatVersion = 1
+	// FirstZone is the zone of the first voter, and has the most voters.
+	FirstZone  = zonePrefix + "0"
+	zonePrefix = "zone-"
 )
 
 // Topology is the content of topology.json.
@@ -39,6 +42,7 @@ type Topology struct {
 type Controller struct {
 	Name           string `json:"name"`
 	Voter          bool   `json:"voter"`
+	Zone           string `json:"zone,omitempty"`
 	PeerAddress    string `json:"peer_address"`
 	APIAddress     string `json:"api_address"`
 	AgentAddress   string `json:"agent_address"`
@@ -69,6 +73,27 @@ func (t *Topology) AddController(voter bool, allocateAddress func() (string, err
 	}
 	t.Controllers = append(t.Controllers, controller)
 	return nil
+}
+
+// AssignZones gives the voters zoneCount zones in turn, and then the non-voters. It does nothing if zoneCount is 0.
+func (t *Topology) AssignZones(zoneCount int) {
+	if zoneCount == 0 {
+		return
+	}
+	countsByVoter := map[bool]int{}
+	for index, controller := range t.Controllers {
+		t.Controllers[index].Zone = zonePrefix + strconv.Itoa(countsByVoter[controller.Voter]%zoneCount)
+		countsByVoter[controller.Voter]++
+	}
+}
+
+// CountZones returns the number of distinct zones of the controllers.
+func (t *Topology) CountZones() int {
+	zones := map[string]bool{"": true}
+	for _, controller := range t.Controllers {
+		zones[controller.Zone] = true
+	}
+	return len(zones) - 1
 }
 
 // AddFleet appends a fleet named after its index.
@@ -153,12 +178,17 @@ type Hosts struct {
 	Voters, NonVoters, Fleets []string
 	// FirstPort is the first of the consecutive ports that are used on each machine.
 	FirstPort int
+	// ZoneCount is that of AssignZones.
+	ZoneCount int
 }
 
 // CreateForHosts creates the topology of a cluster on separate machines.
 func CreateForHosts(directory string, hosts Hosts) (*Topology, error) {
 	if _, err := Load(directory); err == nil {
 		return nil, fmt.Errorf("%s holds a topology already", directory)
+	}
+	if hosts.ZoneCount < 0 {
+		return nil, fmt.Errorf("the zone count must not be negative, but is %d", hosts.ZoneCount)
 	}
 	t, err := New(directory)
 	if err != nil {
@@ -179,6 +209,7 @@ func CreateForHosts(directory string, hosts Hosts) (*Topology, error) {
 			return nil, err
 		}
 	}
+	t.AssignZones(hosts.ZoneCount)
 	for _, host := range hosts.Fleets {
 		address, err := allocateAddress(host)
 		if err != nil {

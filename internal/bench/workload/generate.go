@@ -26,6 +26,8 @@ type Options struct {
 	BulkPortCount, BulkRate int
 	// Services gives some tenants the fields of feature version 3. It changes no draw.
 	Services bool
+	// ZoneLoss, unless empty, is the time in which the hypervisors of IsInLostZone get no port, and lose 40% of theirs.
+	ZoneLoss Period
 }
 
 // hotRanks are the positions, by descending size, of the tenants that receive
@@ -51,6 +53,10 @@ type generator struct {
 	random          *rand.Rand
 	hypervisorCount int
 	tenants         []tenant
+	largeTenants    []*tenant
+	zoneLoss        Period
+	// now is the offset of the change that is being generated, or -1.
+	now time.Duration
 	// cumulativeWeights[i]/totalWeight is the fraction of changes that fall on tenants[:i+1].
 	cumulativeWeights []float64
 	totalWeight       float64
@@ -58,7 +64,7 @@ type generator struct {
 	lastSerial        uint32
 }
 
-// Generate returns the initial intent and Rate × Duration evenly spaced changes.
+// Generate returns the initial intent and Rate × Duration evenly spaced changes, and those that a Region or a ZoneLoss adds.
 //
 // Each change is valid provided that changes with the same OrderingKey are
 // applied in order. A tenant grows by at most one port, one rule and one group
@@ -78,14 +84,20 @@ func Generate(options Options) *Workload {
 		result.Initial = g.tenants[index].appendServices(result.Initial, index, g.hypervisorCount)
 	}
 	rate := cmp.Or(options.Rate, options.Profile.Rate)
-	for index := range int(math.Round(options.Duration.Seconds() * float64(rate))) {
-		operation, orderingKey := g.generateChange()
-		result.Changes = append(result.Changes, Change{
-			At:          time.Duration(index) * time.Second / time.Duration(rate),
-			Operations:  []*holdfastv1.Operation{operation},
-			OrderingKey: orderingKey,
-		})
+	streams := []stream{{
+		getOffset: func(number int) time.Duration { return computeOffset(number, rate) },
+		generate:  func(time.Duration) (*holdfastv1.Operation, string) { return g.generateChange() },
+	}}
+	if region := options.Profile.Region; options.Profile.IsRegion() {
+		burstRate := max(rate, region.BurstRate-region.LargeRate)
+		streams[0].getOffset = func(number int) time.Duration { return computeBurstOffset(number, rate, burstRate) }
+		streams = append(streams, g.addRegion(result, region))
 	}
+	if g.zoneLoss = options.ZoneLoss; g.zoneLoss != (Period{}) {
+		streams = append(streams, g.addEvacuation(result))
+	}
+	result.Changes = g.mergeStreams(streams, computeOffset(int(math.Round(options.Duration.Seconds()*float64(rate))), rate))
+	g.now = -1
 	if options.Fairness && options.BulkLoad.IsSizable() {
 		g.addLargeTenant(result, options)
 	} else if options.Fairness {
@@ -95,7 +107,7 @@ func Generate(options Options) *Workload {
 }
 
 func newGenerator(profile Profile, seed uint64) *generator {
-	g := &generator{random: rand.New(rand.NewPCG(seed, 0)), hypervisorCount: profile.Hypervisors}
+	g := &generator{random: rand.New(rand.NewPCG(seed, 0)), hypervisorCount: profile.Hypervisors, now: -1}
 	g.position = g.random.Float64()
 	// A larger profile has more tenants of the same sizes: copies of nalora's, and then the remainder.
 	for portsLeft, networksLeft := profile.Ports, profile.Networks; portsLeft > 0; {
@@ -130,7 +142,7 @@ func (g *generator) newTenant(id string, size, networkCount int) tenant {
 
 func (g *generator) newPort() port {
 	g.lastSerial++
-	return port{g.lastSerial, g.random.Int32N(int32(g.hypervisorCount))}
+	return port{g.lastSerial, g.redirectHypervisor(g.random.Int32N(int32(g.hypervisorCount)))}
 }
 
 // selectTenant steps through the weights by the golden ratio. Unlike random
@@ -188,7 +200,7 @@ func (g *generator) generateChange() (operation *holdfastv1.Operation, orderingK
 
 func (g *generator) migratePort(p *port) {
 	count := int32(g.hypervisorCount)
-	p.hypervisor = (p.hypervisor + 1 + g.random.Int32N(count-1)) % count
+	p.hypervisor = g.redirectHypervisor((p.hypervisor + 1 + g.random.Int32N(count-1)) % count)
 }
 
 // generateRuleChange alternately adds a rule and deletes it.

@@ -49,7 +49,7 @@ func TestProfilesHaveExactCounts(t *testing.T) {
 }
 
 func TestParseProfileRejectsUnknownNames(t *testing.T) {
-	for _, name := range []string{"", "large", "nalora-0x", "nalora-101x", "nalora--1x", "nalora-NaNx", "nalora-2"} {
+	for _, name := range []string{"", "large", "nalora-0x", "nalora-101x", "nalora--1x", "nalora-NaNx", "nalora-2", "region-1.5x"} {
 		if profile, err := ParseProfile(name); err == nil {
 			t.Errorf("ParseProfile(%q) returned %+v, expected an error", name, profile)
 		}

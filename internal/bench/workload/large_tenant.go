@@ -27,7 +27,7 @@ func (g *generator) addLargeTenant(result *Workload, options Options) {
 	size, rate := cmp.Or(options.BulkPortCount, defaultSize), cmp.Or(options.BulkRate, defaultBulkRate)
 	owner := g.newTenant("bulk0", size, largeTenantNetworkCount)
 	initial, changeCount := owner.appendInitial(nil), int(options.Duration.Seconds()*float64(rate))
-	generateChange := g.newChurn(&owner, size)
+	generateChange := g.newChurn(&owner, size, min(churnAbsentCount, size))
 	if isLaunch {
 		initial = slices.DeleteFunc(initial, func(operation *holdfastv1.Operation) bool { return operation.GetPut().GetPort() != nil })
 		changeCount = min(changeCount, size)
@@ -46,12 +46,13 @@ func (g *generator) addLargeTenant(result *Workload, options Options) {
 }
 
 // newChurn returns a function that deletes owner's ports in turn, and replaces each with a new one on a random hypervisor.
-func (g *generator) newChurn(owner *tenant, size int) func(int) (operation *holdfastv1.Operation, portIndex int) {
+func (g *generator) newChurn(owner *tenant, size, absentCount int) func(int) (operation *holdfastv1.Operation, portIndex int) {
 	deletedCount, createdCount := 0, 0
 	return func(int) (*holdfastv1.Operation, int) {
-		if deletedCount-createdCount < min(churnAbsentCount, size) {
+		if deletedCount-createdCount < absentCount {
 			index := deletedCount % size
 			deletedCount++
+			owner.ports[index].hypervisor = noIndex
 			return newDelete("port", owner.getPortID(index)), index
 		}
 		index := createdCount % size

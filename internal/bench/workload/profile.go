@@ -16,36 +16,52 @@ type Profile struct {
 	Hypervisors, Ports, Networks int
 	// Rate is the default number of changes per second.
 	Rate int
+	// Region is zero except in the profile region. The fields above leave out its large tenants.
+	Region Region
 }
 
 var (
-	smallProfile  = Profile{"small", 100, 5_500, 1_500, 200}
-	naloraProfile = Profile{"nalora", 4_000, 220_000, 60_000, 2_000}
-	scalePattern  = regexp.MustCompile(`^nalora-(\d+(?:\.\d+)?)x$`)
+	smallProfile  = Profile{"small", 100, 5_500, 1_500, 200, Region{}}
+	naloraProfile = Profile{"nalora", 4_000, 220_000, 60_000, 2_000, Region{}}
+	regionProfile = Profile{"region", 20_000, 1_100_000, 300_000, 5_000, Region{[...]int{50_000, 20_000, 10_000}, 1_000, 20_000}}
+	scalePattern  = regexp.MustCompile(`^(nalora|region)-(\d+(?:\.\d+)?)x$`)
 )
 
-const minScale, maxScale = 0.01, 100
+const (
+	minScale, maxScale = 0.01, 100
+	// maxRegionScale keeps the largest tenant within the default quota of entries.
+	maxRegionScale = 1
+)
 
-// ParseProfile returns the profile small, nalora, or nalora-Nx for N times
-// nalora. N may be a fraction, as in nalora-2.5x.
+// ParseProfile returns the profile small, nalora, region, or nalora-Nx or region-Nx for
+// N times that profile. N may be a fraction, as in nalora-2.5x.
 func ParseProfile(name string) (Profile, error) {
 	switch name {
 	case smallProfile.Name:
 		return smallProfile, nil
 	case naloraProfile.Name:
 		return naloraProfile, nil
+	case regionProfile.Name:
+		return regionProfile, nil
 	}
-	var scale float64
+	base, scale, limit := naloraProfile, 0.0, float64(maxScale)
 	if match := scalePattern.FindStringSubmatch(name); match != nil {
-		scale, _ = strconv.ParseFloat(match[1], 64)
+		scale, _ = strconv.ParseFloat(match[2], 64)
+		if match[1] == regionProfile.Name {
+			base, limit = regionProfile, maxRegionScale
+		}
 	}
-	if scale < minScale || scale > maxScale {
-		return Profile{}, fmt.Errorf("profile %q is not small, nalora or nalora-Nx with N from %v to %v", name, minScale, maxScale)
+	if scale < minScale || scale > limit {
+		return Profile{}, fmt.Errorf("profile %q is not small, nalora, region, nalora-Nx with N from %v to %v, or region-Nx with N from %v to %v",
+			name, minScale, maxScale, minScale, maxRegionScale)
 	}
 	// Scaling by whole hundredths keeps every count an integer.
 	multiply := func(count int) int { return count * int(math.Round(scale*100)) / 100 }
-	base := naloraProfile
-	return Profile{name, multiply(base.Hypervisors), multiply(base.Ports), multiply(base.Networks), multiply(base.Rate)}, nil
+	region := Region{LargeRate: multiply(base.Region.LargeRate), BurstRate: multiply(base.Region.BurstRate)}
+	for rank, portCount := range base.Region.LargePortCounts {
+		region.LargePortCounts[rank] = multiply(portCount)
+	}
+	return Profile{name, multiply(base.Hypervisors), multiply(base.Ports), multiply(base.Networks), multiply(base.Rate), region}, nil
 }
 
 // ValidateShape returns an error if a run of the profile measured less load

@@ -29,7 +29,11 @@ const noIndex = -1
 
 type port struct {
 	serial     uint32 // Unique among all ports ever created. It gives the ID and the MAC.
-	hypervisor int32
+	hypervisor int32  // noIndex once a churn has deleted the port.
+}
+
+func (t *tenant) hasPort(index int) bool {
+	return index != t.absentPortIndex && t.ports[index].hypervisor != noIndex
 }
 
 func formatAddress(network, host int) string {

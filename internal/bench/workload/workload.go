@@ -19,6 +19,9 @@ type Workload struct {
 	Faults  []Fault
 	// Flood is nil unless Options.BulkLoad is a flood. Replay files leave it out.
 	Flood *Flood
+	// LargeTenants names the large tenants of a Region, and Periods the parts of the load that differ. Replay files leave both out.
+	LargeTenants []string
+	Periods      []Period
 }
 
 // Change is one transaction.
