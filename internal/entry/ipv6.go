@@ -2,7 +2,6 @@ package entry
 
 import (
 	"encoding/binary"
-	"fmt"
 	"net/netip"
 )
 
@@ -25,46 +24,63 @@ func (ip IPv6) Addr() netip.Addr {
 
 func (ip IPv6) String() string { return ip.Addr().String() }
 
+// IsZero reports whether ip is the unspecified address.
+func (ip IPv6) IsZero() bool { return ip == IPv6{} }
+
+// AsPrefix returns the prefix that contains only ip.
+func (ip IPv6) AsPrefix() IPv6Prefix { return IPv6Prefix{ip, 128} }
+
+// ComputeInterfaceID returns the modified EUI-64 of m (RFC 4291, appendix A).
+func (m MAC) ComputeInterfaceID() uint64 {
+	const universalBit = 1 << 57
+	return (uint64(m>>24)<<40 | 0xfffe<<24 | uint64(m&0xffffff)) ^ universalBit
+}
+
+// LinkLocalRange is fe80::/10.
+var LinkLocalRange = IPv6Prefix{IPv6{High: 0xfe80 << 48}, 10}
+
+// ComputeLinkLocal returns the link-local address of an interface with m.
+func (m MAC) ComputeLinkLocal() IPv6 { return IPv6{LinkLocalRange.IP.High, m.ComputeInterfaceID()} }
+
 // IPv6Prefix is an IPv6 prefix whose host bits are zero.
 type IPv6Prefix struct {
 	IP     IPv6
 	Length uint8
 }
 
-func (p IPv6Prefix) String() string { return fmt.Sprintf("%s/%d", p.IP, p.Length) }
-
-// IPv6Neighbor, in PartitionNetwork, is Neighbor for an IPv6 address.
-type IPv6Neighbor struct {
-	IP    IPv6
-	MAC   MAC
-	Owner Owner
+// NewIPv6Prefix converts an IPv6 prefix and clears its host bits.
+func NewIPv6Prefix(prefix netip.Prefix) IPv6Prefix {
+	return IPv6Prefix{NewIPv6(prefix.Masked().Addr()), uint8(prefix.Bits())}
 }
 
-// Encode returns the entry.
-func (n IPv6Neighbor) Encode() Entry {
-	return newEscapedEntry(KindIPv6Neighbor, 0, uint64(n.Owner)<<ownerShift|uint64(n.MAC)).widen(wideOperands{key: n.IP})
+// Prefix returns p as a netip.Prefix.
+func (p IPv6Prefix) Prefix() netip.Prefix { return netip.PrefixFrom(p.IP.Addr(), int(p.Length)) }
+
+// Prefix returns p as a netip.Prefix.
+func (p Prefix) Prefix() netip.Prefix { return netip.PrefixFrom(p.IP.Addr(), int(p.Length)) }
+
+func (p IPv6Prefix) String() string { return p.Prefix().String() }
+
+// Contains reports whether ip is in p.
+func (p IPv6Prefix) Contains(ip IPv6) bool { return p.Prefix().Contains(ip.Addr()) }
+
+// ICMPv6Name is the API's name of ICMP in a rule for IPv6.
+const ICMPv6Name = "icmpv6"
+
+func (p Protocol) isICMP() bool { return p == ProtocolICMP || p >= ProtocolICMPType }
+
+// GetIPv6Name is GetName in an IPv6Rule.
+func (p Protocol) GetIPv6Name(detail uint16) string {
+	if p.isICMP() {
+		return ICMPv6Name
+	}
+	return p.GetName(detail)
 }
 
-// IPv6Neighbor decodes an entry of KindIPv6Neighbor.
-func (e Entry) IPv6Neighbor() IPv6Neighbor {
-	return IPv6Neighbor{e.wide.Value().key, MAC(e.Value & macMask), Owner(e.Value >> ownerShift)}
-}
-
-// IPv6Route, in PartitionRouter, is Route for an IPv6 prefix.
-type IPv6Route struct {
-	Destination IPv6Prefix
-	Connected   bool
-	Network     uint32
-	NextHop     IPv6
-}
-
-// Encode returns the entry.
-func (r IPv6Route) Encode() Entry {
-	return newEscapedEntry(KindIPv6Route, encodeBool(r.Connected)<<8|uint64(r.Destination.Length), uint64(r.Network)).widen(wideOperands{r.Destination.IP, r.NextHop})
-}
-
-// IPv6Route decodes an entry of KindIPv6Route.
-func (e Entry) IPv6Route() IPv6Route {
-	wide := e.wide.Value()
-	return IPv6Route{IPv6Prefix{wide.key, uint8(e.Key)}, e.Key>>8&1 == 1, uint32(e.Value), wide.value}
+// GetIPv6Number is GetNumber in an IPv6Rule.
+func (p Protocol) GetIPv6Number(detail uint16) uint8 {
+	if p.isICMP() {
+		return 58
+	}
+	return p.GetNumber(detail)
 }

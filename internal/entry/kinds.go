@@ -69,11 +69,21 @@ const (
 
 // The wide kinds are escaped too. Their keys include an IPv6 address, and from firstWideValueKind on so do their values.
 const (
-	KindIPv6Neighbor Kind = 0x80
-	KindIPv6Route    Kind = 0xc0
+	KindIPv6Neighbor      Kind = 0x80
+	KindIPv6Interface     Kind = 0x81
+	KindIPv6Rule          Kind = 0x82
+	KindIPv6Member        Kind = 0x83
+	KindIPv6Port          Kind = 0x84
+	KindIPv6Source        Kind = 0x85
+	KindIPv6VirtualPrefix Kind = 0x86
+	KindIPv6Link          Kind = 0x87
+	KindIPv6Route         Kind = 0xc0
+	KindIPv6Candidate     Kind = 0xc1
+	KindIPv6Subnet        Kind = 0xc2
+	KindIPv6DNSServer     Kind = 0xc3
 
-	firstWideKind, wideKindLimit           Kind = 0x80, 0x81
-	firstWideValueKind, wideValueKindLimit Kind = 0xc0, 0xc1
+	firstWideKind, wideKindLimit           Kind = 0x80, 0x88
+	firstWideValueKind, wideValueKindLimit Kind = 0xc0, 0xc4
 )
 
 // Ranges of the numbers that the state machine allocates. All start at 1.

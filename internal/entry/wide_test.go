@@ -19,7 +19,19 @@ func TestEscapedAndWideEntriesRoundTrip(t *testing.T) {
 		checkRoundTrip(t, KindSubnetRoute, Entry.SubnetRoute, SubnetRoute{Subnet: subnet}, SubnetRoute{subnet, 255, GuestRoute{Prefix{1<<32 - 1, 32}, 1<<32 - 1, true}})
 	}
 	checkRoundTrip(t, KindNetworkMTU, Entry.NetworkMTU, NetworkMTU{576, false}, NetworkMTU{65535, true})
-	checkRoundTrip(t, KindIPv6Neighbor, Entry.IPv6Neighbor, IPv6Neighbor{}, IPv6Neighbor{maxIPv6, macMask, MaxOwner})
+	checkRoundTrip(t, KindIPv6Neighbor, Entry.IPv6Neighbor, IPv6Neighbor{}, IPv6Neighbor{maxIPv6, macMask, MaxOwner, MaxNetwork, true})
+	host := maxIPv6.AsPrefix()
+	checkRoundTrip(t, KindIPv6Interface, Entry.IPv6Interface, IPv6Interface{}, IPv6Interface{MaxNetwork, macMask})
+	checkRoundTrip(t, KindIPv6Rule, Entry.IPv6Rule, IPv6Rule{}, IPv6Rule{Rule{Egress: true, Protocol: ProtocolSCTP, Port: 65535, PortPrefixLength: 16}, host},
+		IPv6Rule{Rule: Rule{Protocol: ProtocolICMPCode, Detail: 65535, RemoteGroup: MaxNetwork, RemoteGroupIndex: MaxGroupIndex, HasVersion4Flows: true}})
+	checkRoundTrip(t, KindIPv6Member, Entry.IPv6Member, IPv6Member{}, IPv6Member{maxIPv6, MaxNetwork, MaxGroupIndex, true})
+	checkRoundTrip(t, KindIPv6Port, Entry.IPv6Port, IPv6Port{}, IPv6Port{MaxSlot, macMask, true, false}, IPv6Port{IsForeign: true})
+	checkRoundTrip(t, KindIPv6Source, Entry.IPv6Source, IPv6Source{}, IPv6Source{MaxSlot, 512, host, macMask, true, false}, IPv6Source{SelectsMAC: true})
+	checkRoundTrip(t, KindIPv6VirtualPrefix, Entry.IPv6VirtualPrefix, IPv6VirtualPrefix{}, IPv6VirtualPrefix{host, MaxNetwork})
+	checkRoundTrip(t, KindIPv6Link, Entry.IPv6Link, IPv6Link{}, IPv6Link{65535, true})
+	checkRoundTrip(t, KindIPv6Candidate, Entry.IPv6Candidate, IPv6Candidate{}, IPv6Candidate{macMask, 255, host})
+	checkRoundTrip(t, KindIPv6Subnet, Entry.IPv6Subnet, IPv6Subnet{}, IPv6Subnet{host, ModeStatefulDHCPv6, DHCPServer{1<<32 - 1, 65535}, IPv6{1, 2}})
+	checkRoundTrip(t, KindIPv6DNSServer, Entry.IPv6DNSServer, IPv6DNSServer{}, IPv6DNSServer{host, 7, IPv6{1, 2}})
 	checkRoundTrip(t, KindIPv6Route, Entry.IPv6Route, IPv6Route{}, IPv6Route{IPv6Prefix{maxIPv6, 128}, true, MaxNetwork, IPv6{1, 2}})
 }
 

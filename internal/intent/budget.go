@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"net/netip"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
 // This file bounds what one transaction costs each controller and the agents.
@@ -86,7 +86,7 @@ type enforcement struct {
 	// isGuarding enables the rules that FeatureVersion4 adds.
 	isGuarding bool
 	// addressRoles caches listAddressRoles by network.
-	addressRoles map[uint32]map[entry.Prefix]string
+	addressRoles map[uint32]map[netip.Prefix]string
 }
 
 func (t *transaction) enforce() {

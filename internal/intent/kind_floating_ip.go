@@ -115,7 +115,7 @@ func (f *FloatingIP) addToIndexes(t *transaction, current *operation) *Error {
 	}
 	t.putKey(tableNetworkFloatingIPs, newNameKey(f.Network, f.ID), nil)
 	cidr, _ := network.findCIDR(f.IP)
-	return cmp.Or(checkHostIP(path, f.IP, cidr), network.checkNextHop(path, f.IP))
+	return cmp.Or(checkHostIP(path, f.IP, cidr), network.checkNextHop(path, f.IP.Addr()))
 }
 
 // copyTranslations checks a port against its floating IPs of the end state, and stores those in it.

@@ -1,7 +1,6 @@
 package intent
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -46,13 +45,13 @@ type NetworkServices struct {
 
 // HasServices reports whether the network has an entry.PartitionServices.
 func (n *Network) HasServices() bool {
-	return n.NetworkServices != NetworkServices{} || len(n.Subnets) > 0
+	return n.NetworkServices != NetworkServices{} || len(n.Subnets) > 0 || n.IPv6 != nil
 }
 
 // countServiceEntries returns the size of the network's entry.PartitionServices, without any entry.NetworkMTU or entry.DHCPServerIP.
 func (n *Network) countServiceEntries() (count int) {
 	if n.HasServices() {
-		count += len(n.CIDRs)
+		count += len(n.CIDRs) + n.GetIPv6().countEntries()
 	}
 	if n.Provider != nil {
 		count++
@@ -115,18 +114,24 @@ func (n *Network) visitFields(v fieldVisitor) {
 }
 
 func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
-	network := &Network{CIDRs: make([]entry.Prefix, p.checkCount("cidrs", len(source.Cidrs), MaxCIDRsPerNetwork))}
-	for i := range network.CIDRs {
+	count := p.checkCount("cidrs", len(source.Cidrs), MaxCIDRsPerNetwork)
+	network := &Network{CIDRs: make([]entry.Prefix, 0, count)}
+	for i := range count {
+		if isIPv6Text(source.Cidrs[i]) {
+			p.parseIPv6CIDR(i, source.Cidrs[i], network)
+			continue
+		}
 		path := newElementField("cidrs", i, "")
 		cidr := p.parsePrefix(path, source.Cidrs[i])
-		for _, earlier := range network.CIDRs[:i] {
+		for _, earlier := range network.CIDRs {
 			if containsIP(earlier, cidr.IP) || containsIP(cidr, earlier.IP) {
 				p.rejectValue(path, source.Cidrs[i], "overlaps %s", earlier)
 			}
 		}
-		network.CIDRs[i] = cidr
+		network.CIDRs = append(network.CIDRs, cidr)
 	}
 	network.MTU = p.parseNetworkMTU(source.Mtu)
+	p.checkIPv6MTU(field{name: "mtu"}, network.MTU, network)
 	network.DHCP, network.Provider = p.parseDHCP("dhcp", source.Dhcp, network), p.parseProvider(source.Provider)
 	network.Subnets = p.parseSubnets(source.Subnets, network)
 	network.IsShared = source.Shared
@@ -139,9 +144,7 @@ func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
 func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
 	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Dhcp: n.DHCP.export(), Provider: n.Provider.export(), Shared: n.IsShared, Labels: n.Labels.toMap()}
 	network.Mtu, network.Subnets = uint32(n.MTU), n.exportSubnets()
-	for _, cidr := range n.CIDRs {
-		network.Cidrs = append(network.Cidrs, cidr.String())
-	}
+	network.Cidrs = mergeFamilies(convertItems(n.CIDRs, entry.Prefix.String), &n.GetIPv6().CIDRs, entry.IPv6Prefix.String)
 	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: network}}
 }
 
@@ -169,10 +172,10 @@ func (n *Network) findCIDR(ip entry.IP) (cidr entry.Prefix, found bool) {
 func (t *transaction) refreshNetworkReferrers(current *operation) *Error {
 	old, _ := current.Old.(*Network)
 	network, _ := current.New.(*Network)
-	if old != nil && network != nil && !slices.Equal(network.CIDRs, old.CIDRs) {
+	if old != nil && network != nil && !network.hasEqualCIDRs(old) {
 		cidrs := strings.Join(current.source.GetNetwork().Cidrs, ", ")
-		if ip, found := t.findUncoveredIP(network); found {
-			kind, id := t.GetIPOwner(network.Number, ip)
+		if ip, found := t.findUncoveredAddress(network); found {
+			kind, id := t.GetAddressOwner(network.Number, ip)
 			return newConflict("cidrs", cidrs, "must contain %s, which %s %q uses", ip, kind, id)
 		}
 		if err := t.refreshReferrers(network, KindRouter, "cidrs", cidrs); err != nil {
@@ -185,28 +188,6 @@ func (t *transaction) refreshNetworkReferrers(current *operation) *Error {
 		}
 	}
 	return t.refreshAfterTenantChange(current)
-}
-
-// findUncoveredIP returns an assigned IP outside the CIDRs of network. It reads at most one IP per CIDR.
-func (t *transaction) findUncoveredIP(network *Network) (ip entry.IP, found bool) {
-	for {
-		found = false
-		for key := range t.tables[tableIPs].Ascend(newPairKey(network.Number, uint32(ip))) {
-			found = bytes.HasPrefix(key, newScopeKey(network.Number))
-			if found {
-				ip = entry.IP(decodeSecondNumber(key))
-			}
-			break
-		}
-		cidr, covered := network.findCIDR(ip)
-		if !found || !covered {
-			return ip, found
-		}
-		ip = getLastIP(cidr) + 1
-		if ip == 0 {
-			return 0, false
-		}
-	}
 }
 
 // checkNetworkAddresses needs the IPs of the end state.
@@ -228,7 +209,7 @@ func (t *transaction) checkCIDRs(network, old *Network) *Error {
 		if old != nil && slices.Contains(old.CIDRs, cidr) {
 			continue
 		}
-		path := newElementField("cidrs", i, "")
+		path := newElementField("cidrs", network.GetIPv6().CIDRs.getIPv4Position(i), "")
 		if err := checkUsable(path, cidr, false); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ var portKind = descriptor{
 	predictKeys:       predictPortKeys,
 	countLocalWork: func(resource Resource) int {
 		port := resource.(*Port)
-		return 4 + 3*len(port.IPs) + len(port.Groups) + 3*len(port.Pairs)
+		return 4 + 3*port.countMembers() + len(port.Groups) + 3*min(1, port.countIPv6Neighbors())
 	},
 	initialize: func(s *Snapshot, created Resource) {
 		// Conntrack tells a port from an earlier one with its ID by this number.
@@ -78,11 +78,15 @@ type PortExtension struct {
 	IsInProvider bool
 	// SlotVersion, of FeatureVersion5, is the version that has renewed the slots without a put, or 0 if a put has followed.
 	SlotVersion uint64
+	// IPv6, of FeatureVersion5, is nil without an IPv6 address or pair. IPs and Pairs have only IPv4.
+	IPv6 *PortIPv6
 }
 
 func (e *PortExtension) isUsed() bool {
-	return e.IsSecurityDisabled || e.IsInProvider || len(e.Pairs)+len(e.Translations) > 0 || e.NetworkTenant|e.Target.Hypervisor != 0 || e.SlotVersion != 0
+	return e.IsSecurityDisabled || e.IsInProvider || len(e.Pairs)+len(e.Translations) > 0 || e.NetworkTenant|e.Target.Hypervisor != 0 || e.hasVersion5Fields()
 }
+
+func (e *PortExtension) hasVersion5Fields() bool { return e.SlotVersion != 0 || e.IPv6 != nil }
 
 // newPort puts the elements of typical lists into the port's own allocation.
 func newPort() *Port {
@@ -124,13 +128,16 @@ func (p *Port) visitFields(v fieldVisitor) {
 		p.Translations[i].visitFields(v)
 	}
 	// Encoding must not write to the port, which other goroutines may read.
-	if hasExtension(v, &p.InterfaceMAC, p.IsInProvider || p.SlotVersion != 0) {
+	if hasExtension(v, &p.InterfaceMAC, p.IsInProvider || p.hasVersion5Fields()) {
 		if v.isDecoding() {
 			p.IsInProvider = true
 		}
 		v.visitMAC(&p.InterfaceMAC)
-		if hasExtension(v, &p.SlotVersion, p.SlotVersion != 0) {
+		if hasExtension(v, &p.SlotVersion, p.hasVersion5Fields()) {
 			v.visitBool(&p.IsInProvider)
+			if visitPresence(v, &p.IPv6) {
+				p.IPv6.visitFields(v)
+			}
 			visitVarint(v, &p.SlotVersion)
 		}
 	}
@@ -141,13 +148,17 @@ func (p *parser) parsePort(source *holdfastv1.Port) *Port {
 	p.checkOptionalName(field{name: "hypervisor"}, source.Hypervisor)
 	port := newPort()
 	port.MAC = p.parseMAC(field{name: "mac"}, source.Mac)
-	port.IPs = resize(port.IPs, p.checkCount("ips", len(source.Ips), MaxIPsPerPort))
-	for i := range port.IPs {
+	for i := range p.checkCount("ips", len(source.Ips), MaxIPsPerPort) {
+		if isIPv6Text(source.Ips[i]) {
+			p.parsePortIPv6(i, source.Ips[i], port)
+			continue
+		}
 		path := newElementField("ips", i, "")
-		port.IPs[i] = p.parseIP(path, source.Ips[i])
-		if slices.Contains(port.IPs[:i], port.IPs[i]) {
+		ip := p.parseIP(path, source.Ips[i])
+		if slices.Contains(port.IPs, ip) {
 			p.rejectValue(path, source.Ips[i], "is listed twice")
 		}
+		port.IPs = append(port.IPs, ip)
 	}
 	// The groups are placeholders for countWork until the references are resolved.
 	port.Groups = resize(port.Groups, p.checkCount("security_groups", len(source.SecurityGroups), MaxGroupsPerPort))
@@ -177,9 +188,7 @@ func (p *Port) export(s *Snapshot) *holdfastv1.Resource {
 	if statesTenant(p) {
 		port.Tenant = s.GetTenantName(p.Tenant)
 	}
-	for _, ip := range p.IPs {
-		port.Ips = append(port.Ips, ip.String())
-	}
+	port.Ips = mergeFamilies(convertItems(p.IPs, entry.IP.String), &p.GetIPv6().IPs, entry.IPv6.String)
 	for _, group := range p.Groups {
 		port.SecurityGroups = append(port.SecurityGroups, s.GetID(KindSecurityGroup, group.Number))
 	}
@@ -236,7 +245,7 @@ func scanPortTargets(resource Resource, yield func(Kind, uint32) bool) {
 
 // countEntries does not depend on the binding, so a quota never prevents a migration.
 func (p *Port) countEntries() int {
-	return 1 + len(p.IPs) + p.countPairEntries() + len(p.Groups)*(1+2*max(1, len(p.IPs)+len(p.Pairs)))
+	return 1 + p.countNeighbors() + p.countPairEntries() + len(p.Groups)*(1+2*max(1, p.countMembers()))
 }
 
 func (p *Port) changesDependencies(other Resource) bool {
@@ -279,6 +288,9 @@ func (p *Port) listIndexKeys(keys *keyList, other Resource, retained retainedKey
 		}
 		for _, ip := range p.IPs {
 			keys.add(tableIPs, newPairKey(p.Network, uint32(ip)))
+		}
+		for _, ip := range p.GetIPv6().IPs.Items {
+			keys.add(tableIPs, newAddressKey(p.Network, ip.Addr()))
 		}
 		if p.hasFurtherEntries() {
 			keys.add(tableExtendedPorts, newNameKey(p.Network, p.ID))
@@ -362,11 +374,11 @@ func (t *transaction) claimPortAddresses(port *Port, network *Network, current *
 		t.putKey(tableExtendedPorts, newNameKey(port.Network, port.ID), nil)
 	}
 	for i, ip := range port.IPs {
-		if err := t.claimIP(newElementField("ips", i, ""), network, entry.Neighbor{IP: ip, MAC: port.MAC}); err != nil {
+		if err := t.claimIP(newElementField("ips", port.GetIPv6().IPs.getIPv4Position(i), ""), network, entry.Neighbor{IP: ip, MAC: port.MAC}); err != nil {
 			return err
 		}
 	}
-	return nil
+	return t.claimPortIPv6(port, network)
 }
 
 func (t *transaction) checkPortInEndState(current *operation) *Error {
@@ -380,7 +392,7 @@ func checkPortAddresses(port *Port, current *operation) *Error {
 			continue
 		}
 		cidr, _ := current.references[portNetworkPosition].target.(*Network).findCIDR(ip)
-		if err := checkHostIP(newElementField("ips", i, ""), ip, cidr); err != nil {
+		if err := checkHostIP(newElementField("ips", port.GetIPv6().IPs.getIPv4Position(i), ""), ip, cidr); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,8 @@
 package intent
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -43,6 +45,8 @@ type Router struct {
 	// ConnectedRoutes has the CIDRs of the attached networks, sorted by address.
 	ConnectedRoutes []entry.Route
 	StaticRoutes    []entry.Route
+	// IPv6, of FeatureVersion5, is nil without an IPv6 interface or route.
+	IPv6 *RouterIPv6
 }
 
 // Interface is a router's address in a network. Those of one network have the same MAC.
@@ -50,6 +54,8 @@ type Interface struct {
 	Network uint32
 	IP      entry.IP
 	MAC     entry.MAC
+	// Exactly one of IP and IPv6 is set.
+	IPv6 entry.IPv6
 }
 
 // GetKind returns KindRouter.
@@ -57,12 +63,18 @@ func (*Router) GetKind() Kind { return KindRouter }
 
 func (r *Router) visitFields(v fieldVisitor) {
 	for i := range visitLength(v, &r.Interfaces) {
+		if v.isDecoding() {
+			r.Interfaces[i] = Interface{}
+		}
 		visitVarint(v, &r.Interfaces[i].Network)
 		v.visitIP(&r.Interfaces[i].IP)
 		v.visitMAC(&r.Interfaces[i].MAC)
 	}
 	v.visitRoutes(&r.ConnectedRoutes, true)
 	v.visitRoutes(&r.StaticRoutes, false)
+	if hasExtension(v, &r.IPv6, r.IPv6 != nil) {
+		r.visitIPv6(v)
+	}
 }
 
 func (v fieldVisitor) visitRoutes(routes *[]entry.Route, isConnected bool) {
@@ -78,7 +90,12 @@ func (v fieldVisitor) visitRoutes(routes *[]entry.Route, isConnected bool) {
 }
 
 func (p *parser) parseRouter(source *holdfastv1.Router) *Router {
-	return &Router{Interfaces: p.parseInterfaces(source.Interfaces), StaticRoutes: p.parseRoutes(source.Routes)}
+	router := &Router{Interfaces: p.parseInterfaces(source.Interfaces)}
+	if slices.ContainsFunc(router.Interfaces, Interface.IsIPv6) {
+		router.enableIPv6()
+	}
+	router.StaticRoutes = p.parseRoutes(source.Routes, router)
+	return router
 }
 
 func (p *parser) parseInterfaces(sources []*holdfastv1.RouterInterface) []Interface {
@@ -87,7 +104,11 @@ func (p *parser) parseInterfaces(sources []*holdfastv1.RouterInterface) []Interf
 	for i := range interfaces {
 		source, macPath := sources[i], newElementField("interfaces", i, "mac")
 		p.checkName(newElementField("interfaces", i, "network"), source.GetNetwork())
-		interfaces[i].IP = p.parseIP(newElementField("interfaces", i, "ip"), source.GetIp())
+		if path := newElementField("interfaces", i, "ip"); isIPv6Text(source.GetIp()) {
+			interfaces[i].IPv6 = p.parseIPv6(path, source.Ip, useGlobal)
+		} else {
+			interfaces[i].IP = p.parseIP(path, source.GetIp())
+		}
 		interfaces[i].MAC = p.parseMAC(macPath, source.GetMac())
 		if mac, found := macsByNetwork[source.GetNetwork()]; found && mac != interfaces[i].MAC {
 			p.rejectValue(macPath, source.GetMac(),
@@ -98,17 +119,21 @@ func (p *parser) parseInterfaces(sources []*holdfastv1.RouterInterface) []Interf
 	return interfaces
 }
 
-func (p *parser) parseRoutes(sources []*holdfastv1.Route) []entry.Route {
-	routes := make([]entry.Route, p.checkCount("routes", len(sources), MaxRoutesPerRouter))
-	nextHops := make(map[entry.Prefix]entry.IP, len(routes))
-	for i := range routes {
-		path := newElementField("routes", i, "destination")
-		routes[i].Destination = p.parsePrefix(path, sources[i].GetDestination())
-		routes[i].NextHop = p.parseIP(newElementField("routes", i, "next_hop"), sources[i].GetNextHop())
-		if nextHop, found := nextHops[routes[i].Destination]; found && nextHop != routes[i].NextHop {
-			p.rejectValue(path, sources[i].GetDestination(), "already has the next hop %s", nextHop)
+// parseRoutes returns the IPv4 routes, and adds the others to router.
+func (p *parser) parseRoutes(sources []*holdfastv1.Route, router *Router) []entry.Route {
+	count := p.checkCount("routes", len(sources), MaxRoutesPerRouter)
+	routes, nextHops, ipv6NextHops := make([]entry.Route, 0, count), make(map[entry.Prefix]entry.IP, count), map[entry.IPv6Prefix]entry.IPv6{}
+	for i, source := range sources[:count] {
+		if isIPv6Text(source.GetDestination()) {
+			p.parseIPv6Route(i, source, router, ipv6NextHops)
+			continue
 		}
-		nextHops[routes[i].Destination] = routes[i].NextHop
+		path := newElementField("routes", i, "destination")
+		route := entry.Route{Destination: p.parsePrefix(path, source.GetDestination()), NextHop: p.parseIP(newElementField("routes", i, "next_hop"), source.GetNextHop())}
+		if nextHop, found := nextHops[route.Destination]; found && nextHop != route.NextHop {
+			p.rejectValue(path, source.GetDestination(), "already has the next hop %s", nextHop)
+		}
+		routes, nextHops[route.Destination] = append(routes, route), route.NextHop
 	}
 	return routes
 }
@@ -118,7 +143,7 @@ func (r *Router) export(s *Snapshot) *holdfastv1.Resource {
 	for _, attachment := range r.Interfaces {
 		router.Interfaces = append(router.Interfaces, &holdfastv1.RouterInterface{
 			Network: s.GetID(KindNetwork, attachment.Network),
-			Ip:      attachment.IP.String(),
+			Ip:      attachment.GetAddress().String(),
 			Mac:     attachment.MAC.String(),
 		})
 	}
@@ -126,6 +151,7 @@ func (r *Router) export(s *Snapshot) *holdfastv1.Resource {
 		router.Routes = append(router.Routes,
 			&holdfastv1.Route{Destination: route.Destination.String(), NextHop: route.NextHop.String()})
 	}
+	router.Routes = mergeFamilies(router.Routes, &r.GetIPv6().StaticRoutes, exportIPv6Route)
 	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_Router{Router: router}}
 }
 
@@ -136,7 +162,7 @@ func (r *Router) copyTargetValues(references []reference) {
 }
 
 func (r *Router) countEntries() int {
-	return 5*len(r.Interfaces) + 2*len(r.ConnectedRoutes) + len(r.StaticRoutes)
+	return 5*len(r.Interfaces) + 2*len(r.ConnectedRoutes) + len(r.StaticRoutes) + r.GetIPv6().countEntries()
 }
 
 func (r *Router) changesDependencies(other Resource) bool {
@@ -151,7 +177,7 @@ func (r *Router) listIndexKeys(keys *keyList, _ Resource, retained retainedKeys)
 	for _, attachment := range r.Interfaces {
 		keys.add(tableAttachments, newScopeKey(attachment.Network))
 		keys.add(tableMACs, newMACKey(attachment.Network, attachment.MAC))
-		keys.add(tableIPs, newPairKey(attachment.Network, uint32(attachment.IP)))
+		keys.add(tableIPs, newAddressKey(attachment.Network, attachment.GetAddress()))
 	}
 }
 
@@ -159,6 +185,9 @@ func (r *Router) addToIndexes(t *transaction, current *operation) *Error {
 	// With another tenant, addInterfaces rejects the first retained interface before it writes a key.
 	if old, _ := current.Old.(*Router); current.retained.addresses && r.Tenant == old.Tenant {
 		r.ConnectedRoutes = old.ConnectedRoutes
+		if r.IPv6 != nil {
+			r.IPv6.ConnectedRoutes = old.GetIPv6().ConnectedRoutes
+		}
 	} else if err := t.addInterfaces(r, current); err != nil {
 		return err
 	}
@@ -166,12 +195,15 @@ func (r *Router) addToIndexes(t *transaction, current *operation) *Error {
 		route := &r.StaticRoutes[i]
 		connected, found := r.findConnectedRoute(route.NextHop)
 		if !found {
-			return newConflict(newElementField("routes", i, "next_hop").String(), route.NextHop,
+			return newConflict(newElementField("routes", r.GetIPv6().StaticRoutes.getIPv4Position(i), "next_hop").String(), route.NextHop,
 				"is outside the cidrs of the router's networks")
 		}
 		route.Network = connected.Network
 	}
-	if err := t.chargeWork(len(r.ConnectedRoutes)); err != nil || !t.isEnforcing {
+	if err := t.resolveIPv6Routes(r); err != nil {
+		return err
+	}
+	if err := t.chargeWork(len(r.ConnectedRoutes) + len(r.GetIPv6().ConnectedRoutes)); err != nil || !t.isEnforcing {
 		return err
 	}
 	return t.markViolation(checkRouterAddresses(r, current, t.GetFeatureVersion()))
@@ -193,15 +225,20 @@ func (r *Router) findConnectedRoute(ip entry.IP) (route entry.Route, found bool)
 
 func (t *transaction) addInterfaces(router *Router, current *operation) *Error {
 	router.ConnectedRoutes = make([]entry.Route, 0, len(router.Interfaces))
+	// connected is needed only with both families.
+	var connected map[networkFamily]bool
+	if router.IPv6 != nil {
+		router.IPv6.ConnectedRoutes, connected = nil, map[networkFamily]bool{}
+	}
 	for i := range router.Interfaces {
-		if err := t.addInterface(router, i, current); err != nil {
+		if err := t.addInterface(router, i, current, connected); err != nil {
 			return err
 		}
 	}
-	return t.sortConnectedRoutes(router)
+	return cmp.Or(t.sortConnectedRoutes(router), t.sortIPv6Routes(router))
 }
 
-func (t *transaction) addInterface(router *Router, index int, current *operation) *Error {
+func (t *transaction) addInterface(router *Router, index int, current *operation, connected map[networkFamily]bool) *Error {
 	path, attachment, source := newElementField("interfaces", index, "network"), &router.Interfaces[index], current.source.GetRouter().Interfaces[index]
 	network, err := checkReference[*Network](t, path, &current.references[index], router.Tenant)
 	if err != nil {
@@ -214,16 +251,21 @@ func (t *transaction) addInterface(router *Router, index int, current *operation
 	if attached && string(owner) != router.ID {
 		return newConflict(path.String(), network.ID, "the network is already attached to router %q", owner)
 	}
-	if !attached {
-		if len(router.ConnectedRoutes)+len(network.CIDRs) > MaxCIDRsPerRouter {
+	if family := (networkFamily{network.Number, attachment.IsIPv6()}); !attached || connected != nil && !connected[family] {
+		if connected != nil {
+			connected[family] = true
+		}
+		if router.connectNetwork(network, family.isIPv6) > MaxCIDRsPerRouter {
 			return newLimitError(path.String(), network.ID, MaxCIDRsPerRouter, "cidrs per router")
 		}
-		for _, cidr := range network.CIDRs {
-			router.ConnectedRoutes = append(router.ConnectedRoutes, entry.Route{Destination: cidr, Connected: true, Network: network.Number})
-		}
+	}
+	if !attached {
 		if err := t.claimMAC(newElementField("interfaces", index, "mac"), source.GetMac, network, entry.MACLocation{MAC: attachment.MAC}, router); err != nil {
 			return err
 		}
+	}
+	if attachment.IsIPv6() {
+		return t.claimIPv6(newElementField("interfaces", index, "ip"), network, attachment.IPv6, attachment.MAC)
 	}
 	return t.claimIP(newElementField("interfaces", index, "ip"), network, entry.Neighbor{IP: attachment.IP, MAC: attachment.MAC})
 }
@@ -234,10 +276,14 @@ func (t *transaction) sortConnectedRoutes(router *Router) *Error {
 	slices.SortStableFunc(routes, func(a, b entry.Route) int { return comparePrefixes(a.Destination, b.Destination) })
 	for i := 1; i < len(routes); i++ {
 		if previous, route := routes[i-1], routes[i]; containsIP(previous.Destination, route.Destination.IP) {
-			index := slices.IndexFunc(router.Interfaces, func(attachment Interface) bool { return attachment.Network == route.Network })
-			return newConflict(newElementField("interfaces", index, "network").String(), t.GetID(KindNetwork, route.Network),
-				"its cidr %s overlaps %s of network %q", route.Destination, previous.Destination, t.GetID(KindNetwork, previous.Network))
+			return t.newOverlapError(router, route.Network, route.Destination, previous.Network, previous.Destination)
 		}
 	}
 	return nil
+}
+
+func (t *transaction) newOverlapError(router *Router, network uint32, cidr fmt.Stringer, otherNetwork uint32, otherCIDR fmt.Stringer) *Error {
+	index := slices.IndexFunc(router.Interfaces, func(attachment Interface) bool { return attachment.Network == network })
+	return newConflict(newElementField("interfaces", index, "network").String(), t.GetID(KindNetwork, network),
+		"its cidr %s overlaps %s of network %q", cidr, otherCIDR, t.GetID(KindNetwork, otherNetwork))
 }

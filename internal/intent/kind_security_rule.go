@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
-	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -58,6 +57,7 @@ type SecurityRule struct {
 	RemoteCIDR    entry.Prefix
 	// RemoteGroup is zero if there is none.
 	RemoteGroup GroupReference
+	RuleFamily
 }
 
 // GetKind returns KindSecurityRule.
@@ -72,31 +72,37 @@ func (r *SecurityRule) visitFields(v fieldVisitor) {
 	v.visitBool(&r.HasRemoteCIDR)
 	v.visitPrefix(&r.RemoteCIDR)
 	v.visitGroup(&r.RemoteGroup)
-	if hasExtension(v, &r.Detail, r.Detail != 0) {
+	if hasExtension(v, &r.Detail, r.Detail != 0 || r.IPVersion != 0) {
 		visitVarint(v, &r.Detail)
+	}
+	if hasExtension(v, &r.RuleFamily, r.IPVersion != 0) {
+		r.RuleFamily.visitFields(v)
 	}
 }
 
 func (p *parser) parseRule(source *holdfastv1.SecurityRule) *SecurityRule {
 	p.checkName(field{name: "security_group"}, source.SecurityGroup)
 	p.checkOptionalName(field{name: "remote_group"}, source.RemoteGroup)
-	protocol := cmp.Or(source.Protocol, "any")
 	rule := &SecurityRule{
 		Egress:        p.parseChoice(field{name: "direction"}, source.Direction, directionNames) == 1,
 		HasRemoteCIDR: source.RemoteCidr != "",
 	}
-	rule.Protocol, rule.Detail = p.parseProtocol(protocol)
+	rule.Protocol, rule.Detail = p.parseProtocol(p.parseRuleFamily(source, rule))
 	rule.PortMin = p.parseTransportPort(field{name: "port_min"}, source.PortMin)
 	rule.PortMax = p.parseTransportPort(field{name: "port_max"}, source.PortMax)
 	if rule.PortMin > rule.PortMax {
 		p.rejectValue(field{name: "port_min"}, rule.PortMin, "must not exceed port_max %d", rule.PortMax)
 	}
 	if rule.PortMax != 0 && !rule.Protocol.HasPorts() {
-		p.rejectValue(field{name: "port_max"}, rule.PortMax, "port_min and port_max must be 0 for protocol %q", protocol)
+		p.rejectValue(field{name: "port_max"}, rule.PortMax, "port_min and port_max must be 0 for protocol %q", cmp.Or(source.Protocol, "any"))
 	}
 	p.canonical.writeBool(rule.HasRemoteCIDR)
 	if rule.HasRemoteCIDR {
-		rule.RemoteCIDR = p.parsePrefix(field{name: "remote_cidr"}, source.RemoteCidr)
+		if path := (field{name: "remote_cidr"}); rule.IsIPv6() {
+			rule.RemoteIPv6CIDR = p.parseIPv6Prefix(path, source.RemoteCidr, useAny)
+		} else {
+			rule.RemoteCIDR = p.parsePrefix(path, source.RemoteCidr)
+		}
 		if source.RemoteGroup != "" {
 			p.rejectValue(field{name: "remote_group"}, source.RemoteGroup,
 				"must not be set together with remote_cidr %q", source.RemoteCidr)
@@ -109,10 +115,8 @@ func (p *parser) parseRule(source *holdfastv1.SecurityRule) *SecurityRule {
 func (p *parser) parseProtocol(text string) (entry.Protocol, uint16) {
 	protocol, detail, isValid := entry.ParseProtocol(text)
 	switch {
-	case !isValid && strings.Contains(strings.ToLower(text), "v6"):
-		p.rejectValue(field{name: "protocol"}, text, ipv6Unsupported)
 	case !isValid:
-		p.rejectValue(field{name: "protocol"}, text, "must be one of any, tcp, udp, icmp, sctp, or a number from 1 to 255")
+		p.rejectValue(field{name: "protocol"}, text, "must be one of any, tcp, udp, icmp, icmpv6, sctp, or a number from 1 to 255")
 	case protocol > entry.ProtocolICMP || text[0] <= '9':
 		p.requireFeature(FeatureVersion3, field{name: "protocol"}, text)
 	}
@@ -136,7 +140,7 @@ func (p *parser) parseICMPMatch(source *holdfastv1.SecurityRule, rule *SecurityR
 		}
 		rule.Protocol, rule.Detail = after, rule.Detail<<8|uint16(*value)
 	}
-	parseField("icmp_type", source.IcmpType, entry.ProtocolICMP, entry.ProtocolICMPType, `protocol "icmp"`)
+	parseField("icmp_type", source.IcmpType, entry.ProtocolICMP, entry.ProtocolICMPType, `protocol "icmp" or "icmpv6"`)
 	parseField("icmp_code", source.IcmpCode, entry.ProtocolICMPType, entry.ProtocolICMPCode, "icmp_type")
 }
 
@@ -158,6 +162,7 @@ func (r *SecurityRule) export(s *Snapshot) *holdfastv1.Resource {
 	if r.HasRemoteCIDR {
 		rule.RemoteCidr = r.RemoteCIDR.String()
 	}
+	r.exportFamily(rule)
 	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_SecurityRule{SecurityRule: rule}}
 }
 

@@ -2,6 +2,7 @@ package intent
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -55,6 +56,7 @@ func (p *parser) parseDHCP(fieldPath string, source *holdfastv1.DHCP, network *N
 		dhcp.Gateway = p.parseNextHop(field{name: fieldPath + ".gateway"}, source.Gateway, network)
 	}
 	dhcp.MTU = p.parseMTU(field{name: fieldPath + ".mtu"}, source.Mtu, network.MTU)
+	p.checkIPv6MTU(field{name: fieldPath + ".mtu"}, dhcp.MTU, network)
 	p.canonical.writeNumber(source.LeaseSeconds)
 	for i := range p.checkCount(fieldPath+".dns_servers", len(source.DnsServers), MaxDNSServers) {
 		dhcp.DNSServers = append(dhcp.DNSServers, p.parseIP(newElementField(fieldPath+".dns_servers", i, ""), source.DnsServers[i]))
@@ -119,35 +121,20 @@ func (t *transaction) checkRouteBytes(network, old *Network) *Error {
 	return nil
 }
 
-// checkNextHop refuses ip for a floating IP or another tenant's port, which would receive the traffic of the whole network.
-func (n *Network) checkNextHop(path field, ip entry.IP) *Error {
-	for _, dhcp := range n.scanDHCP() {
-		if slices.ContainsFunc(dhcp.ListRoutes(), func(route entry.GuestRoute) bool { return route.NextHop == ip }) {
-			return newConflict(path.String(), ip, "is the dhcp.gateway or a next hop of network %q", n.ID)
-		}
+// checkNextHop refuses address for a floating IP or another tenant's port, which would receive the traffic of the whole network.
+func (n *Network) checkNextHop(path field, address netip.Addr) *Error {
+	if containsAddress(n.listNextHops(), address) {
+		return newConflict(path.String(), address, "is the dhcp.gateway or a next hop of network %q", n.ID)
 	}
 	return nil
 }
 
 // checkNextHopOwners is checkNextHop for a put of network. It needs the IPs of the end state.
 func (t *transaction) checkNextHopOwners(network *Network) *Error {
-	for fieldPath, dhcp := range network.scanDHCP() {
-		if err := t.checkRouteOwners(network, fieldPath, dhcp); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t *transaction) checkRouteOwners(network *Network, fieldPath string, dhcp *DHCP) *Error {
-	for index, route := range dhcp.ListRoutes() {
-		kind, id := t.GetIPOwner(network.Number, route.NextHop)
+	for _, nextHop := range network.listNextHops() {
+		kind, id := t.GetAddressOwner(network.Number, nextHop.address)
 		if kind == KindFloatingIP || kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 {
-			path := field{name: fieldPath + ".gateway"}
-			if index < len(dhcp.Routes) {
-				path = newElementField(fieldPath+".routes", index, "next_hop")
-			}
-			return newConflict(path.String(), route.NextHop, "is used by %s %q, but must not be a floating IP or belong to another tenant", kind, id)
+			return newConflict(nextHop.path.String(), nextHop.address, "is used by %s %q, but must not be a floating IP or belong to another tenant", kind, id)
 		}
 	}
 	return nil

@@ -17,6 +17,8 @@ type NetworkLayout struct {
 	// MTU is 0 if it was not set.
 	MTU     uint16
 	Subnets []Subnet
+	// IPv6 is nil without an IPv6 CIDR. The network's other lists have only IPv4.
+	IPv6 *NetworkIPv6
 }
 
 // Subnet replaces the network's DHCP for one of its CIDRs. A nil DHCP disables it there.
@@ -25,10 +27,13 @@ type Subnet struct {
 	DHCP *DHCP
 }
 
-func (l *NetworkLayout) hasLayout() bool { return l.MTU != 0 || len(l.Subnets) > 0 }
+func (l *NetworkLayout) hasLayout() bool { return l.MTU != 0 || len(l.Subnets) > 0 || l.IPv6 != nil }
 
 func (l *NetworkLayout) visitFields(v fieldVisitor) {
 	visitVarint(v, &l.MTU)
+	if visitPresence(v, &l.IPv6) {
+		l.IPv6.visitFields(v)
+	}
 	for i := range visitLength(v, &l.Subnets) {
 		v.visitPrefix(&l.Subnets[i].CIDR)
 		if visitPresence(v, &l.Subnets[i].DHCP) {
@@ -45,7 +50,7 @@ func (p *parser) parseNetworkMTU(mtu uint32) uint16 {
 	return p.parseMTU(field{name: "mtu"}, mtu, 0)
 }
 
-// parseSubnets needs the CIDRs and the MTU of network.
+// parseSubnets needs the CIDRs, the MTU and the provider of network.
 func (p *parser) parseSubnets(sources []*holdfastv1.Subnet, network *Network) (subnets []Subnet) {
 	if len(sources) == 0 {
 		return nil
@@ -53,6 +58,13 @@ func (p *parser) parseSubnets(sources []*holdfastv1.Subnet, network *Network) (s
 	p.beginExtensionOf(FeatureVersion5, "subnets", sources[0].GetCidr())
 	for i := range p.checkCount("subnets", len(sources), MaxCIDRsPerNetwork) {
 		path, text := newElementField("subnets", i, "cidr"), sources[i].GetCidr()
+		if isIPv6Text(text) {
+			p.parseIPv6Subnet(i, sources[i], network)
+			continue
+		}
+		if mode := sources[i].GetIpv6AddressMode(); mode != "" {
+			p.rejectValue(newElementField("subnets", i, "ipv6_address_mode"), mode, "needs an IPv6 prefix, but the cidr is %s", text)
+		}
 		subnet := Subnet{CIDR: p.parsePrefix(path, text)}
 		if !slices.Contains(network.CIDRs, subnet.CIDR) {
 			p.rejectValue(path, text, "is not one of the cidrs of the network")
@@ -68,11 +80,11 @@ func (p *parser) parseSubnets(sources []*holdfastv1.Subnet, network *Network) (s
 
 func getSubnetDHCPPath(index int) string { return newElementField("subnets", index, "dhcp").String() }
 
-func (l *NetworkLayout) exportSubnets() (exported []*holdfastv1.Subnet) {
-	for _, subnet := range l.Subnets {
+func (n *Network) exportSubnets() (exported []*holdfastv1.Subnet) {
+	for _, subnet := range n.Subnets {
 		exported = append(exported, &holdfastv1.Subnet{Cidr: subnet.CIDR.String(), Dhcp: subnet.DHCP.export()})
 	}
-	return exported
+	return mergeFamilies(exported, &n.GetIPv6().Subnets, (*IPv6Subnet).export)
 }
 
 // FindDHCP returns the options of the CIDR that contains ip, or nil if that has no DHCP.
@@ -90,7 +102,7 @@ func (n *Network) scanDHCP() iter.Seq2[string, *DHCP] {
 			return
 		}
 		for index, subnet := range n.Subnets {
-			if subnet.DHCP != nil && !yield(getSubnetDHCPPath(index), subnet.DHCP) {
+			if subnet.DHCP != nil && !yield(getSubnetDHCPPath(n.GetIPv6().Subnets.getIPv4Position(index)), subnet.DHCP) {
 				return
 			}
 		}

@@ -97,7 +97,7 @@ func (p *parser) parseMAC(path field, text string) entry.MAC {
 	return mac
 }
 
-const ipv6Unsupported = "IPv6 is not supported; use IPv4"
+const ipv6Unsupported = "IPv6 is not supported in this field; use IPv4"
 
 func (p *parser) parseIP(path field, text string) (ip entry.IP) {
 	switch address, err := netip.ParseAddr(text); {

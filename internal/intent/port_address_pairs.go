@@ -29,11 +29,11 @@ func (p *parser) parsePortSecurity(source *holdfastv1.Port, port *Port) {
 	p.beginExtension(list, source.AllowedAddressPairs[0].GetCidr())
 	for i := range p.checkCount(list, len(source.AllowedAddressPairs), MaxAddressPairs) {
 		path, written := newElementField(list, i, "cidr"), source.AllowedAddressPairs[i]
-		pair := AddressPair{Prefix: p.parsePrefix(path, written.GetCidr())}
-		p.canonical.writeBool(written.GetMac() != "")
-		if written.GetMac() != "" {
-			pair.MAC = p.parseMAC(newElementField(list, i, "mac"), written.Mac)
+		if isIPv6Text(written.GetCidr()) {
+			p.parseIPv6Pair(i, written, port)
+			continue
 		}
+		pair := AddressPair{p.parsePrefix(path, written.GetCidr()), p.parsePairMAC(i, written)}
 		if slices.ContainsFunc(port.Pairs, func(other AddressPair) bool {
 			return other.Prefix == pair.Prefix && cmp.Or(other.MAC, port.MAC) == cmp.Or(pair.MAC, port.MAC)
 		}) {
@@ -44,15 +44,26 @@ func (p *parser) parsePortSecurity(source *holdfastv1.Port, port *Port) {
 	}
 }
 
-func (p *Port) exportPairs() (pairs []*holdfastv1.AddressPair) {
-	for _, pair := range p.Pairs {
-		exported := &holdfastv1.AddressPair{Cidr: pair.Prefix.String()}
-		if pair.MAC != 0 {
-			exported.Mac = pair.MAC.String()
-		}
-		pairs = append(pairs, exported)
+// parsePairMAC returns 0 if the pair at index has no MAC.
+func (p *parser) parsePairMAC(index int, source *holdfastv1.AddressPair) entry.MAC {
+	p.canonical.writeBool(source.GetMac() != "")
+	if source.GetMac() == "" {
+		return 0
 	}
-	return pairs
+	return p.parseMAC(newElementField("allowed_address_pairs", index, "mac"), source.Mac)
+}
+
+func exportPair(cidr string, mac entry.MAC) *holdfastv1.AddressPair {
+	exported := &holdfastv1.AddressPair{Cidr: cidr}
+	if mac != 0 {
+		exported.Mac = mac.String()
+	}
+	return exported
+}
+
+func (p *Port) exportPairs() []*holdfastv1.AddressPair {
+	return mergeFamilies(convertItems(p.Pairs, func(pair AddressPair) *holdfastv1.AddressPair { return exportPair(pair.Prefix.String(), pair.MAC) }),
+		&p.GetIPv6().Pairs, func(pair IPv6Pair) *holdfastv1.AddressPair { return exportPair(pair.Prefix.String(), pair.MAC) })
 }
 
 // ListVirtualPrefixes returns the addresses besides its IPs for which the port may receive packets.
@@ -83,9 +94,9 @@ func (p *Port) ListMemberIPs() []entry.IP {
 // countPairEntries bounds the entries of the port's virtual prefixes in its network's partition.
 func (p *Port) countPairEntries() int {
 	if p.IsSecurityDisabled {
-		return 2
+		return 2 + 2*min(1, p.countIPv6Neighbors())
 	}
-	return 2 * len(p.Pairs)
+	return 2 * (len(p.Pairs) + len(p.GetIPv6().Pairs.Items))
 }
 
 // hasFurtherEntries reports whether the port has entries in its network's partition that no index has.
@@ -93,7 +104,7 @@ func (p *Port) hasFurtherEntries() bool { return p.countPairEntries()+p.countMig
 
 func (p *Port) hasEqualAddresses(other *Port) bool {
 	return slices.Equal(p.IPs, other.IPs) && slices.Equal(p.Pairs, other.Pairs) && p.IsSecurityDisabled == other.IsSecurityDisabled &&
-		p.countMigrations() == other.countMigrations()
+		p.countMigrations() == other.countMigrations() && p.hasEqualIPv6(other)
 }
 
 // ListExtendedPorts returns the ports of network that may have virtual prefixes or a migration target.

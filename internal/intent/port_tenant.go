@@ -16,7 +16,7 @@ func (p *Port) IsForeign() bool { return getHostTenant(p) != 0 }
 
 // getHostUsage returns what p adds to the usage of its host tenant.
 func (p *Port) getHostUsage() Usage {
-	return Usage{Resources: 1, Ports: 1, Migrations: p.countMigrations(), Entries: 1 + len(p.IPs)}
+	return Usage{Resources: 1, Ports: 1, Migrations: p.countMigrations(), Entries: 1 + p.countNeighbors()}
 }
 
 // assignPortTenant follows assignTenant if isStated.
@@ -34,10 +34,10 @@ func (t *transaction) assignPortTenant(port *Port, network *Network, isStated bo
 		return newConflict("tenant", t.GetTenantName(port.Tenant), "network %q belongs to tenant %q and is not shared", network.ID, t.GetTenantName(network.Tenant))
 	case port.IsSecurityDisabled:
 		return newConflict("port_security_disabled", true, "would let the port use the addresses of other tenants in network %q", network.ID)
-	case len(port.Pairs) > 0:
-		return newConflict("allowed_address_pairs", port.Pairs[0].Prefix, "would let the port use the addresses of other tenants in network %q", network.ID)
+	case port.HasPairs():
+		return newConflict("allowed_address_pairs", port.listPairPrefixes()[0], "would let the port use the addresses of other tenants in network %q", network.ID)
 	}
-	for index, ip := range port.IPs {
+	for index, ip := range port.ListAddresses() {
 		if err := network.checkNextHop(newElementField("ips", index, ""), ip); err != nil {
 			return err
 		}

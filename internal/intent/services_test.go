@@ -88,7 +88,7 @@ func TestInvalidServiceFieldsAreNamed(t *testing.T) {
 		`protocol "0": must be one of`:                                                          newProtocolRule("0", nil, nil),
 		`protocol "256": must be one of`:                                                        newProtocolRule("256", nil, nil),
 		`protocol "6x": must be one of`:                                                         newProtocolRule("6x", nil, nil),
-		`protocol "ipv6-icmp": IPv6 is not supported`:                                           newProtocolRule("ipv6-icmp", nil, nil),
+		`protocol "ipv6-icmp": must be one of any, tcp`:                                         newProtocolRule("ipv6-icmp", nil, nil),
 		`port_max "1": port_min and port_max must be 0`:                                         numberedWithPorts,
 		`icmp_type "0": needs protocol "icmp"`:                                                  newProtocolRule("tcp", zero, nil),
 		`icmp_type "256": must be at most 255`:                                                  newProtocolRule("icmp", new(uint32(256)), nil),

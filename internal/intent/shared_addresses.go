@@ -1,12 +1,11 @@
 package intent
 
 import (
-	"bytes"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
 // This file keeps a foreign port from having an address to which the network's tenant directs traffic: a
@@ -32,8 +31,8 @@ func (t *transaction) importsConflict(id string) bool {
 }
 
 // findForeignPort returns the ID of the foreign port that has ip in network, or "". It ignores one that importsConflict reports.
-func (t *transaction) findForeignPort(network uint32, ip entry.IP) string {
-	if kind, id := t.GetIPOwner(network, ip); kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 && !t.importsConflict(id) {
+func (t *transaction) findForeignPort(network uint32, ip netip.Addr) string {
+	if kind, id := t.GetAddressOwner(network, ip); kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 && !t.importsConflict(id) {
 		return id
 	}
 	return ""
@@ -45,61 +44,54 @@ func (t *transaction) findRouter(network uint32) *Router {
 	return router
 }
 
-// listDNSServers returns nil if n is nil.
-func (n *Network) listDNSServers() (servers []entry.IP) {
-	for _, dhcp := range n.scanDHCP() {
-		servers = append(servers, dhcp.DNSServers...)
-	}
-	return servers
-}
-
 // listAddressRoles returns what the tenant of network uses prefixes for.
-func (t *transaction) listAddressRoles(network *Network) (map[entry.Prefix]string, *Error) {
+func (t *transaction) listAddressRoles(network *Network) (map[netip.Prefix]string, *Error) {
 	if roles, found := t.addressRoles[network.Number]; found {
 		return roles, nil
 	}
-	roles, domain, work := map[entry.Prefix]string{}, []*Network{network}, 0
+	roles, domain, work := map[netip.Prefix]string{}, []*Network{network}, 0
 	if router := t.findRouter(network.Number); router != nil {
 		role := fmt.Sprintf("a next hop of router %q", router.ID)
-		for _, route := range router.StaticRoutes {
-			roles[entry.Prefix{IP: route.NextHop, Length: 32}] = role
+		for _, route := range router.listRouteTargets() {
+			roles[newHostPrefix(route.nextHop)] = role
 		}
 		for _, attachment := range router.Interfaces {
 			domain = append(domain, t.FindNetwork(attachment.Network))
 		}
-		work += len(router.StaticRoutes) + len(router.Interfaces)
+		work += len(router.StaticRoutes) + len(router.GetIPv6().StaticRoutes.Items) + len(router.Interfaces)
 	}
 	for _, member := range domain {
 		for _, server := range member.listDNSServers() {
-			roles[entry.Prefix{IP: server, Length: 32}] = fmt.Sprintf("a DNS server of network %q", member.ID)
+			roles[newHostPrefix(server.address)] = fmt.Sprintf("a DNS server of network %q", member.ID)
 		}
 	}
 	for _, port := range t.ListExtendedPorts(network.Number) {
 		role := fmt.Sprintf("in an address pair of port %q", port.ID)
-		for _, pair := range port.Pairs {
-			if network.isNarrowerThanCIDR(pair.Prefix) {
-				roles[pair.Prefix] = role
+		pairs := port.listPairPrefixes()
+		for _, pair := range pairs {
+			if network.isNarrowerThanCIDR(pair) {
+				roles[pair] = role
 			}
 		}
-		work += 1 + len(port.Pairs)
+		work += 1 + len(pairs)
 	}
 	if t.addressRoles == nil {
-		t.addressRoles = map[uint32]map[entry.Prefix]string{}
+		t.addressRoles = map[uint32]map[netip.Prefix]string{}
 	}
 	t.addressRoles[network.Number] = roles
 	return roles, t.chargeWork(work)
 }
 
 // isNarrowerThanCIDR reports whether prefix names particular addresses of n. A pair for a whole CIDR leaves none to other ports, and so reserves none.
-func (n *Network) isNarrowerThanCIDR(prefix entry.Prefix) bool {
-	cidr, found := n.findCIDR(prefix.IP)
-	return found && (prefix.Length > cidr.Length || prefix.Length == 32)
+func (n *Network) isNarrowerThanCIDR(prefix netip.Prefix) bool {
+	cidr := n.findPrefix(prefix.Addr())
+	return cidr.IsValid() && (prefix.Bits() > cidr.Bits() || prefix.IsSingleIP())
 }
 
 // checkSharedAddresses checks the put of a port.
 func (t *transaction) checkSharedAddresses(current *operation) *Error {
 	port, isPut := current.New.(*Port)
-	if !isPut || !t.isGuarding || !port.IsForeign() && len(port.Pairs) == 0 {
+	if !isPut || !t.isGuarding || !port.IsForeign() && !port.HasPairs() {
 		return nil
 	}
 	network := current.references[portNetworkPosition].target.(*Network)
@@ -110,10 +102,10 @@ func (t *transaction) checkSharedAddresses(current *operation) *Error {
 	if port.IsForeign() {
 		return t.checkForeignIPs(port, old, network)
 	}
-	for index, pair := range port.Pairs {
-		isKept := slices.ContainsFunc(old.Pairs, func(other AddressPair) bool { return other.Prefix == pair.Prefix })
-		if network.IsShared && network.isNarrowerThanCIDR(pair.Prefix) && !isKept {
-			if err := t.checkPairPrefix(newElementField("allowed_address_pairs", index, "cidr"), network.Number, pair.Prefix); err != nil {
+	oldPairs := old.listPairPrefixes()
+	for index, pair := range port.listPairPrefixes() {
+		if network.IsShared && network.isNarrowerThanCIDR(pair) && !slices.Contains(oldPairs, pair) {
+			if err := t.checkPairPrefix(newElementField("allowed_address_pairs", index, "cidr"), network.Number, pair); err != nil {
 				return err
 			}
 		}
@@ -122,16 +114,17 @@ func (t *transaction) checkSharedAddresses(current *operation) *Error {
 }
 
 func (t *transaction) checkForeignIPs(port, old *Port, network *Network) *Error {
-	for index, ip := range port.IPs {
-		if slices.Contains(old.IPs, ip) || t.importsConflict(port.ID) {
+	oldIPs := old.ListAddresses()
+	for index, ip := range port.ListAddresses() {
+		if slices.Contains(oldIPs, ip) || t.importsConflict(port.ID) {
 			continue
 		}
 		roles, err := t.listAddressRoles(network)
 		if err != nil {
 			return err
 		}
-		for length := uint8(32); length > 0; length-- {
-			if role, found := roles[entry.Prefix{IP: ip &^ (^entry.IP(0) >> length), Length: length}]; found {
+		for length := ip.BitLen(); length > 0; length-- {
+			if role, found := roles[netip.PrefixFrom(ip, length).Masked()]; found {
 				return newConflict(newElementField("ips", index, "").String(), ip, "is %s, which belongs to another tenant", role)
 			}
 		}
@@ -139,10 +132,9 @@ func (t *transaction) checkForeignIPs(port, old *Port, network *Network) *Error 
 	return nil
 }
 
-func (t *transaction) checkPairPrefix(path field, network uint32, prefix entry.Prefix) *Error {
-	for key := range t.tables[tableIPs].Ascend(newPairKey(network, uint32(prefix.IP))) {
-		ip := entry.IP(decodeSecondNumber(key))
-		if !bytes.HasPrefix(key, newScopeKey(network)) || !prefix.Contains(ip) {
+func (t *transaction) checkPairPrefix(path field, network uint32, prefix netip.Prefix) *Error {
+	for ip := range t.scanAddressesFrom(network, prefix.Addr()) {
+		if !prefix.Contains(ip) {
 			break
 		}
 		if id := t.findForeignPort(network, ip); id != "" {
@@ -158,29 +150,22 @@ func (t *transaction) checkPairPrefix(path field, network uint32, prefix entry.P
 // checkDNSServers checks the put of network. old may be nil.
 func (t *transaction) checkDNSServers(network, old *Network) *Error {
 	oldServers := old.listDNSServers()
-	for fieldPath, dhcp := range network.scanDHCP() {
-		if err := t.checkNewDNSServers(network, fieldPath, dhcp.DNSServers, oldServers); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t *transaction) checkNewDNSServers(network *Network, fieldPath string, servers, oldServers []entry.IP) *Error {
-	for index, server := range servers {
-		if !t.isGuarding || slices.Contains(oldServers, server) {
+	for _, server := range network.listDNSServers() {
+		if !t.isGuarding || containsAddress(oldServers, server.address) {
 			continue
 		}
 		serverNetwork := network.Number
 		if router := t.findRouter(network.Number); router != nil {
-			connected, _ := router.findConnectedRoute(server)
-			serverNetwork = connected.Network
-			if err := t.chargeWork(len(router.ConnectedRoutes)); err != nil {
+			serverNetwork = router.findConnectedNetwork(server.address)
+			if server.address.Is6() && network.findPrefix(server.address).IsValid() {
+				serverNetwork = network.Number // The router may have no IPv6 address there.
+			}
+			if err := t.chargeWork(len(router.ConnectedRoutes) + len(router.GetIPv6().ConnectedRoutes)); err != nil {
 				return err
 			}
 		}
-		if id := t.findForeignPort(serverNetwork, server); id != "" {
-			return newConflict(newElementField(fieldPath+".dns_servers", index, "").String(), server, foreignAddressInUse, id)
+		if id := t.findForeignPort(serverNetwork, server.address); id != "" {
+			return newConflict(server.path.String(), server.address, foreignAddressInUse, id)
 		}
 	}
 	return nil
@@ -188,20 +173,20 @@ func (t *transaction) checkNewDNSServers(network *Network, fieldPath string, ser
 
 // checkNarrowedPairs checks the pairs that are narrower than their CIDR only because network changes its CIDRs. old may be nil.
 func (t *transaction) checkNarrowedPairs(network, old *Network) *Error {
-	if !t.isGuarding || !network.IsShared || old == nil || slices.Equal(network.CIDRs, old.CIDRs) {
+	if !t.isGuarding || !network.IsShared || old == nil || network.hasEqualCIDRs(old) {
 		return nil
 	}
 	for _, port := range t.ListExtendedPorts(network.Number) {
-		if err := t.chargeWork(1 + len(port.Pairs)); err != nil {
+		pairs := port.listPairPrefixes()
+		if err := t.chargeWork(1 + len(pairs)); err != nil {
 			return err
 		}
-		for index, pair := range port.Pairs {
-			if !network.isNarrowerThanCIDR(pair.Prefix) || old.isNarrowerThanCIDR(pair.Prefix) {
+		for index, pair := range pairs {
+			if !network.isNarrowerThanCIDR(pair) || old.isNarrowerThanCIDR(pair) {
 				continue
 			}
-			if err := t.checkPairPrefix(newElementField("allowed_address_pairs", index, "cidr"), network.Number, pair.Prefix); err != nil {
-				cidr, _ := network.findCIDR(pair.Prefix.IP)
-				return newError(err.Code, "cidrs", cidr.String(), "is wider than a pair of port %q: %v", port.ID, err)
+			if err := t.checkPairPrefix(newElementField("allowed_address_pairs", index, "cidr"), network.Number, pair); err != nil {
+				return newError(err.Code, "cidrs", network.findPrefix(pair.Addr()).String(), "is wider than a pair of port %q: %v", port.ID, err)
 			}
 		}
 	}
@@ -229,29 +214,29 @@ func (t *transaction) checkRouterTargets(current *operation) *Error {
 	if !isPut || !t.isGuarding || !slices.ContainsFunc(current.references, func(network reference) bool { return network.target.(*Network).IsShared }) {
 		return nil
 	}
-	hadNetwork, hadNextHop := map[uint32]bool{}, map[Interface]bool{}
+	hadNetwork, hadNextHop := map[networkFamily]bool{}, map[routeTarget]bool{}
 	if old, exists := current.Old.(*Router); exists {
 		for _, attachment := range old.Interfaces {
-			hadNetwork[attachment.Network] = true
+			hadNetwork[networkFamily{attachment.Network, attachment.IsIPv6()}] = true
 		}
-		for _, route := range old.StaticRoutes {
-			hadNextHop[Interface{Network: route.Network, IP: route.NextHop}] = true
+		for _, route := range old.listRouteTargets() {
+			hadNextHop[route] = true
 		}
 	}
-	for index, route := range router.StaticRoutes {
-		if id := t.findForeignPort(route.Network, route.NextHop); id != "" && !hadNextHop[Interface{Network: route.Network, IP: route.NextHop}] {
-			return t.markViolation(newConflict(newElementField("routes", index, "next_hop").String(), route.NextHop, foreignAddressInUse, id))
+	for index, route := range router.listRouteTargets() {
+		if id := t.findForeignPort(route.network, route.nextHop); id != "" && !hadNextHop[route] {
+			return t.markViolation(newConflict(newElementField("routes", index, "next_hop").String(), route.nextHop, foreignAddressInUse, id))
 		}
 	}
 	for index := range router.Interfaces {
 		network := current.references[index].target.(*Network)
 		for _, server := range network.listDNSServers() {
-			connected, found := router.findConnectedRoute(server)
-			if !found || connected.Network == network.Number || hadNetwork[network.Number] && hadNetwork[connected.Network] {
+			connected, isIPv6 := router.findConnectedNetwork(server.address), server.address.Is6()
+			if connected == 0 || connected == network.Number || hadNetwork[networkFamily{network.Number, isIPv6}] && hadNetwork[networkFamily{connected, isIPv6}] {
 				continue
 			}
-			if id := t.findForeignPort(connected.Network, server); id != "" {
-				return t.markViolation(newConflict(newElementField("interfaces", index, "network").String(), network.ID, "its DNS server %s "+foreignAddressInUse, server, id))
+			if id := t.findForeignPort(connected, server.address); id != "" {
+				return t.markViolation(newConflict(newElementField("interfaces", index, "network").String(), network.ID, "its DNS server %s "+foreignAddressInUse, server.address, id))
 			}
 		}
 	}

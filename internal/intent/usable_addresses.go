@@ -107,12 +107,15 @@ func (r routerAddresses) checkRoute(index int, route entry.Route) *Error {
 // scanDefects iterates over the interfaces and routes of r that cannot work, with their errors.
 func (r routerAddresses) scanDefects(yield func(element any, err *Error) bool) {
 	for i, attachment := range r.Interfaces {
+		if attachment.IsIPv6() {
+			continue
+		}
 		if err := r.checkHostIP(newElementField("interfaces", i, "ip"), attachment.IP); err != nil && !yield(attachment.IP, err) {
 			return
 		}
 	}
 	for i, route := range r.StaticRoutes {
-		if err := r.checkRoute(i, route); err != nil && !yield(route, err) {
+		if err := r.checkRoute(r.GetIPv6().StaticRoutes.getIPv4Position(i), route); err != nil && !yield(route, err) {
 			return
 		}
 	}

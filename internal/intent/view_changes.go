@@ -201,9 +201,11 @@ func (m *viewMeter) addChange(change Change) {
 			other, _ := forms[after-side].(*Port)
 			m.addPort(form, other, side, isMoved)
 			m.addProviderEntries(form, other, side)
+			m.addIPv6Neighbors(form, other, side)
 		case *Router:
 			other, _ := forms[after-side].(*Router)
 			m.addRouter(form, other, side)
+			m.addIPv6Routes(form, other, side)
 			if isMoved {
 				m.moveRouter(form, side)
 			}
@@ -212,6 +214,7 @@ func (m *viewMeter) addChange(change Change) {
 				m.addEntries(entry.PartitionServices, form.Number, side, m.measureServices(form))
 			}
 			m.addMTUEntry(form, forms[after-side], side)
+			m.addIPv6Link(form, forms[after-side], side)
 		case *SecurityGroup:
 			if other, _ := forms[after-side].(*SecurityGroup); other != nil && other.Tenant != form.Tenant {
 				m.addEntries(entry.PartitionSources, form.Number, side, 1)
@@ -230,7 +233,7 @@ func (m *viewMeter) addChange(change Change) {
 
 func (n *Network) hasEqualServices(other *Network) bool {
 	return slices.Equal(n.CIDRs, other.CIDRs) && reflect.DeepEqual(n.NetworkServices, other.NetworkServices) &&
-		n.MTU == other.MTU && slices.EqualFunc(n.Subnets, other.Subnets, func(a, b Subnet) bool { return reflect.DeepEqual(a, b) })
+		reflect.DeepEqual(n.IPv6, other.IPv6) && n.MTU == other.MTU && slices.EqualFunc(n.Subnets, other.Subnets, func(a, b Subnet) bool { return reflect.DeepEqual(a, b) })
 }
 
 // addMTUEntry counts a changed entry.NetworkMTU. partitionCost covers the one of a partition that enters or leaves a view.
@@ -260,14 +263,14 @@ func (m *viewMeter) addPort(port, other *Port, side side, isMoved bool) {
 	hasEqualIPs := other != nil && port.hasEqualAddresses(other)
 	if !hasEqualIPs || port.Network != other.Network || port.MAC != other.MAC || port.Tenant != other.Tenant ||
 		m.GetFeatureVersion() >= FeatureVersion4 && port.IsForeign() != other.IsForeign() {
-		m.addEntries(entry.PartitionNetwork, port.Network, side, 1+len(port.IPs)+port.countPairEntries())
+		m.addEntries(entry.PartitionNetwork, port.Network, side, 1+port.countNeighbors()+port.countPairEntries())
 	} else if (port.TunnelIP != other.TunnelIP || port.NetworkTag != other.NetworkTag) && port.Hypervisor != 0 {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, 1)
 	}
 	for _, group := range port.Groups {
 		if !hasEqualIPs || port.Tenant != other.Tenant || !slices.Contains(other.Groups, group) {
-			m.addEntries(entry.PartitionSources, group.Number, side, len(port.IPs)+len(port.Pairs))
-			m.addEntries(entry.PartitionDestinations, group.Number, side, len(port.IPs)+len(port.Pairs))
+			m.addEntries(entry.PartitionSources, group.Number, side, port.countMembers())
+			m.addEntries(entry.PartitionDestinations, group.Number, side, port.countMembers())
 		}
 	}
 	if isMoved && port.Hypervisor != 0 {
@@ -394,7 +397,7 @@ func (m *viewMeter) scanPorts(kind Kind, number uint32) *portScan {
 	scan.isComplete = true
 	m.scanIndex(kinds.referenceTables[kind][KindPort][0], number, KindPort, func(resource Resource, isChanged bool) {
 		port := resource.(*Port)
-		scan.ipCount += len(port.IPs) + port.countPairEntries()
+		scan.ipCount += port.countNeighbors() + port.countPairEntries()
 		if port.Hypervisor == 0 {
 			return
 		}
@@ -471,7 +474,7 @@ func (m *viewMeter) measureRouter(number uint32) (views [2]hypervisorSet, size i
 	router := m.getRouter(m.GetID(KindRouter, number))
 	if router != nil {
 		// Each interface also is a neighbor of its network, which is in the same views.
-		views[after], size = m.getRouterViews(router, after), 3*len(router.Interfaces)+2*len(router.ConnectedRoutes)+len(router.StaticRoutes)
+		views[after], size = m.getRouterViews(router, after), 3*len(router.Interfaces)+2*len(router.ConnectedRoutes)+len(router.StaticRoutes)+router.GetIPv6().countEntries()
 	}
 	if old, isChanged := m.oldRoutersByNumber[number]; isChanged {
 		router = old

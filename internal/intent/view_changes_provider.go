@@ -28,8 +28,8 @@ func (m *viewMeter) addProviderEntries(port, other *Port, side side) {
 	}
 	for _, group := range port.Groups {
 		if port.IsInProvider != other.IsInProvider {
-			m.addEntries(entry.PartitionSources, group.Number, side, len(port.IPs)+len(port.Pairs))
-			m.addEntries(entry.PartitionDestinations, group.Number, side, len(port.IPs)+len(port.Pairs))
+			m.addEntries(entry.PartitionSources, group.Number, side, port.countMembers())
+			m.addEntries(entry.PartitionDestinations, group.Number, side, port.countMembers())
 		}
 	}
 }

@@ -174,12 +174,19 @@ func (c *derivation) addRouter(router *intent.Router) {
 	partition := entry.NewPartitionID(entry.PartitionRouter, router.Number)
 	for _, attachment := range router.Interfaces {
 		network := entry.NewPartitionID(entry.PartitionNetwork, attachment.Network)
-		c.addEntry(network, entry.Neighbor{IP: attachment.IP, MAC: attachment.MAC}.Encode())
+		if !attachment.IsIPv6() {
+			c.addEntry(network, entry.Neighbor{IP: attachment.IP, MAC: attachment.MAC}.Encode())
+		}
 		c.addDependency(entry.NewPartitionID(entry.PartitionAttachment, attachment.Network), partition)
 		c.addDependency(partition, network)
 	}
 	for _, attachment := range router.Interfaces {
-		c.addEntry(partition, entry.RouterInterface{Network: attachment.Network, MAC: attachment.MAC}.Encode())
+		if !attachment.IsIPv6() {
+			c.addEntry(partition, entry.RouterInterface{Network: attachment.Network, MAC: attachment.MAC}.Encode())
+		}
+	}
+	if router.IPv6 != nil {
+		c.addIPv6Router(partition, router)
 	}
 	for _, routes := range [][]entry.Route{router.ConnectedRoutes, router.StaticRoutes} {
 		for _, route := range routes {
@@ -190,7 +197,9 @@ func (c *derivation) addRouter(router *intent.Router) {
 		return
 	}
 	for _, attachment := range router.Interfaces {
-		c.addEntry(partition, entry.DomainNetwork{Network: attachment.Network}.Encode())
+		if !attachment.IsIPv6() {
+			c.addEntry(partition, entry.DomainNetwork{Network: attachment.Network}.Encode())
+		}
 	}
 	for _, route := range router.ConnectedRoutes {
 		c.addEntry(partition, entry.DomainPrefix{Prefix: route.Destination, Network: route.Network}.Encode())
@@ -199,7 +208,7 @@ func (c *derivation) addRouter(router *intent.Router) {
 
 func (c *derivation) addRuleEntries(rule *intent.SecurityRule) {
 	for port, prefixLength := range splitPortRange(rule.PortMin, rule.PortMax) {
-		c.addEntry(entry.NewPartitionID(entry.PartitionRules, rule.Group), entry.Rule{
+		block := entry.Rule{
 			Egress:           rule.Egress,
 			Protocol:         rule.Protocol,
 			Detail:           rule.Detail,
@@ -209,7 +218,12 @@ func (c *derivation) addRuleEntries(rule *intent.SecurityRule) {
 			RemoteGroup:      rule.RemoteGroup.Number,
 			RemoteGroupIndex: rule.RemoteGroup.Index,
 			HasVersion4Flows: c.hasVersion4Flows(),
-		}.Encode())
+		}
+		if partition := entry.NewPartitionID(entry.PartitionRules, rule.Group); rule.IsIPv6() {
+			c.addEntry(partition, entry.IPv6Rule{Rule: block, RemotePrefix: rule.RemoteIPv6CIDR}.Encode())
+		} else {
+			c.addEntry(partition, block.Encode())
+		}
 	}
 }
 
@@ -243,6 +257,9 @@ func (c *derivation) addPort(port *intent.Port) {
 		c.addFloatingOwner(translation, port)
 	}
 	c.addExtendedEntries(port)
+	if port.IPv6 != nil {
+		c.addIPv6Port(network, port)
+	}
 	memberIPs := port.ListMemberIPs()
 	for _, group := range port.Groups {
 		for _, ip := range memberIPs {
@@ -286,6 +303,9 @@ func (c *derivation) addLocalPortEntries(local entry.PartitionID, port *intent.P
 		}.Encode())
 	}
 	c.addLocalServiceEntries(local, port, slot)
+	if port.IPv6 != nil {
+		c.addLocalIPv6Port(local, port, slot)
+	}
 	c.addEntry(local, entry.PortMAC{Slot: slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
 	c.addEntry(local, entry.PortNetwork{Slot: slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 	c.addEntry(local, entry.PortName{Slot: slot, Name: entry.HashPortName(port.ID)}.Encode())

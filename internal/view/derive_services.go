@@ -44,6 +44,9 @@ func (c *derivation) addNetwork(network *intent.Network) {
 		c.addDependency(attachment, entry.NewPartitionID(entry.PartitionServices, network.Number))
 		c.addServiceEntries(network)
 	}
+	if network.IPv6 != nil {
+		c.addIPv6Network(network)
+	}
 	if mtu := network.GetLinkMTU(); mtu != 0 && c.featureVersion >= intent.FeatureVersion5 {
 		kind, isProvider := entry.PartitionNetwork, network.Provider != nil
 		if isProvider {

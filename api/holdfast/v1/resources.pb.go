@@ -94,7 +94,7 @@ type Network struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Tenant string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// IPv4 prefixes that contain the addresses of its ports and router interface.
+	// Prefixes that contain the addresses of its ports and router interfaces. IPv6 needs feature version 5, here and in all other fields.
 	Cidrs []string `protobuf:"bytes,3,rep,name=cidrs,proto3" json:"cidrs,omitempty"`
 	// If set, each port's hypervisor answers its DHCP requests. From feature version 3.
 	Dhcp *DHCP `protobuf:"bytes,4,opt,name=dhcp,proto3" json:"dhcp,omitempty"`
@@ -209,9 +209,12 @@ type Subnet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cidr  string                 `protobuf:"bytes,1,opt,name=cidr,proto3" json:"cidr,omitempty"`
 	// Replaces the network's whole dhcp, for the ports whose first IP is in cidr and for the floating IPs there. If it is not set, they have none.
-	Dhcp          *DHCP `protobuf:"bytes,2,opt,name=dhcp,proto3" json:"dhcp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// An IPv6 prefix takes its options only from here, has no routes, and without a gateway advertises the network's router.
+	Dhcp *DHCP `protobuf:"bytes,2,opt,name=dhcp,proto3" json:"dhcp,omitempty"`
+	// For an IPv6 prefix: "slaac", "dhcpv6_stateless" or "dhcpv6_stateful". Empty means that the guests configure their addresses themselves.
+	Ipv6AddressMode string `protobuf:"bytes,3,opt,name=ipv6_address_mode,json=ipv6AddressMode,proto3" json:"ipv6_address_mode,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Subnet) Reset() {
@@ -256,6 +259,13 @@ func (x *Subnet) GetDhcp() *DHCP {
 		return x.Dhcp
 	}
 	return nil
+}
+
+func (x *Subnet) GetIpv6AddressMode() string {
+	if x != nil {
+		return x.Ipv6AddressMode
+	}
+	return ""
 }
 
 // A flat or VLAN segment of a physical network. The pair of values is unique within the cluster.
@@ -525,10 +535,10 @@ func (x *Port) GetLabels() map[string]string {
 	return nil
 }
 
-// Addresses that a port may send from, and receives for once it has announced them with ARP.
+// Addresses that a port may send from, and receives for once it has announced them with ARP or neighbor discovery.
 type AddressPair struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An IPv4 prefix, such as 10.0.0.100/32.
+	// A prefix, such as 10.0.0.100/32 or 2001:db8::100/128.
 	Cidr string `protobuf:"bytes,1,opt,name=cidr,proto3" json:"cidr,omitempty"`
 	// Empty means the port's MAC.
 	Mac           string `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
@@ -746,8 +756,10 @@ type SecurityRule struct {
 	RemoteCidr  string `protobuf:"bytes,7,opt,name=remote_cidr,json=remoteCidr,proto3" json:"remote_cidr,omitempty"`
 	RemoteGroup string `protobuf:"bytes,8,opt,name=remote_group,json=remoteGroup,proto3" json:"remote_group,omitempty"`
 	// For "icmp", from feature version 3. Unset means all. icmp_code needs icmp_type.
-	IcmpType      *uint32           `protobuf:"varint,9,opt,name=icmp_type,json=icmpType,proto3,oneof" json:"icmp_type,omitempty"`
-	IcmpCode      *uint32           `protobuf:"varint,10,opt,name=icmp_code,json=icmpCode,proto3,oneof" json:"icmp_code,omitempty"`
+	IcmpType *uint32 `protobuf:"varint,9,opt,name=icmp_type,json=icmpType,proto3,oneof" json:"icmp_type,omitempty"`
+	IcmpCode *uint32 `protobuf:"varint,10,opt,name=icmp_code,json=icmpCode,proto3,oneof" json:"icmp_code,omitempty"`
+	// 4 or 6; 0 means 4. A rule admits only its own family. With 6, the protocol "icmpv6" takes the role of "icmp". From feature version 5.
+	IpVersion     uint32            `protobuf:"varint,11,opt,name=ip_version,json=ipVersion,proto3" json:"ip_version,omitempty"`
 	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -849,6 +861,13 @@ func (x *SecurityRule) GetIcmpType() uint32 {
 func (x *SecurityRule) GetIcmpCode() uint32 {
 	if x != nil && x.IcmpCode != nil {
 		return *x.IcmpCode
+	}
+	return 0
+}
+
+func (x *SecurityRule) GetIpVersion() uint32 {
+	if x != nil {
+		return x.IpVersion
 	}
 	return 0
 }
@@ -1001,7 +1020,7 @@ func (x *RouterInterface) GetMac() string {
 // A static route.
 type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An IPv4 prefix.
+	// A prefix of the family of next_hop.
 	Destination string `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
 	// An address in one of the router's networks. It need not be assigned.
 	NextHop       string `protobuf:"bytes,2,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
@@ -1473,10 +1492,11 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x06labels\x18\x0e \x03(\v2 .holdfast.v1.Network.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"C\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"o\n" +
 	"\x06Subnet\x12\x12\n" +
 	"\x04cidr\x18\x01 \x01(\tR\x04cidr\x12%\n" +
-	"\x04dhcp\x18\x02 \x01(\v2\x11.holdfast.v1.DHCPR\x04dhcp\"I\n" +
+	"\x04dhcp\x18\x02 \x01(\v2\x11.holdfast.v1.DHCPR\x04dhcp\x12*\n" +
+	"\x11ipv6_address_mode\x18\x03 \x01(\tR\x0fipv6AddressMode\"I\n" +
 	"\bProvider\x12)\n" +
 	"\x10physical_network\x18\x01 \x01(\tR\x0fphysicalNetwork\x12\x12\n" +
 	"\x04vlan\x18\x02 \x01(\rR\x04vlan\"\xa4\x01\n" +
@@ -1525,7 +1545,7 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x06labels\x18\x0e \x03(\v2&.holdfast.v1.SecurityGroup.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x03\n" +
 	"\fSecurityRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0esecurity_group\x18\x02 \x01(\tR\rsecurityGroup\x12\x1c\n" +
@@ -1538,7 +1558,9 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\fremote_group\x18\b \x01(\tR\vremoteGroup\x12 \n" +
 	"\ticmp_type\x18\t \x01(\rH\x00R\bicmpType\x88\x01\x01\x12 \n" +
 	"\ticmp_code\x18\n" +
-	" \x01(\rH\x01R\bicmpCode\x88\x01\x01\x12=\n" +
+	" \x01(\rH\x01R\bicmpCode\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"ip_version\x18\v \x01(\rR\tipVersion\x12=\n" +
 	"\x06labels\x18\x0e \x03(\v2%.holdfast.v1.SecurityRule.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

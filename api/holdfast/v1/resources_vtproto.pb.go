@@ -94,6 +94,7 @@ func (m *Subnet) CloneVT() *Subnet {
 	r := new(Subnet)
 	r.Cidr = m.Cidr
 	r.Dhcp = m.Dhcp.CloneVT()
+	r.Ipv6AddressMode = m.Ipv6AddressMode
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -285,6 +286,7 @@ func (m *SecurityRule) CloneVT() *SecurityRule {
 	r.PortMax = m.PortMax
 	r.RemoteCidr = m.RemoteCidr
 	r.RemoteGroup = m.RemoteGroup
+	r.IpVersion = m.IpVersion
 	if rhs := m.IcmpType; rhs != nil {
 		tmpVal := *rhs
 		r.IcmpType = &tmpVal
@@ -673,6 +675,9 @@ func (this *Subnet) EqualVT(that *Subnet) bool {
 	if !this.Dhcp.EqualVT(that.Dhcp) {
 		return false
 	}
+	if this.Ipv6AddressMode != that.Ipv6AddressMode {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -973,6 +978,9 @@ func (this *SecurityRule) EqualVT(that *SecurityRule) bool {
 		return false
 	}
 	if p, q := this.IcmpCode, that.IcmpCode; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IpVersion != that.IpVersion {
 		return false
 	}
 	if len(this.Labels) != len(that.Labels) {
@@ -1677,6 +1685,13 @@ func (m *Subnet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Ipv6AddressMode) > 0 {
+		i -= len(m.Ipv6AddressMode)
+		copy(dAtA[i:], m.Ipv6AddressMode)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Ipv6AddressMode)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Dhcp != nil {
 		size, err := m.Dhcp.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2195,6 +2210,11 @@ func (m *SecurityRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x72
 		}
+	}
+	if m.IpVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IpVersion))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IcmpCode != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IcmpCode))
@@ -2928,6 +2948,10 @@ func (m *Subnet) SizeVT() (n int) {
 		l = m.Dhcp.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.Ipv6AddressMode)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3167,6 +3191,9 @@ func (m *SecurityRule) SizeVT() (n int) {
 	}
 	if m.IcmpCode != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IcmpCode))
+	}
+	if m.IpVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IpVersion))
 	}
 	if len(m.Labels) > 0 {
 		for k, v := range m.Labels {
@@ -4200,6 +4227,38 @@ func (m *Subnet) UnmarshalVT(dAtA []byte) error {
 			if err := m.Dhcp.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ipv6AddressMode", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ipv6AddressMode = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5994,6 +6053,25 @@ func (m *SecurityRule) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IcmpCode = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IpVersion", wireType)
+			}
+			m.IpVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IpVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)
