@@ -12,7 +12,8 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
-	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Path is where ServeHTTP belongs.
@@ -57,7 +58,10 @@ func ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	response.Header().Set(countHeader, strconv.FormatUint(count, 10))
 	response.Header().Set(collectionsHeader, formatCollectionEnds())
 	response.Header().Set(clockHeader, strconv.FormatInt(readClock(), 10))
-	_, _ = response.Write(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(events))), len(events)*EventSize)) // The client reports a truncated response.
+	for offset, end := 0, headerSize+len(events)*EventSize; offset < end; offset += stepSize {
+		_, _ = response.Write(source.data[max(offset, headerSize):min(offset+stepSize, end)]) // The client reports a truncated response.
+		source.advise(offset, unix.MADV_DONTNEED)
+	}
 }
 
 // formatCollectionEnds returns a JSON array.

@@ -104,6 +104,16 @@ func RecordSwitch(kind Kind, hypervisor string, version uint64) {
 	}
 }
 
+// RecordSwitches is RecordSwitch for count hypervisors, without a version. It takes one atomic operation and reads the clock once.
+func RecordSwitches(kind Kind, count int, getHypervisor func(index int) string) {
+	if target := active.Load(); target != nil {
+		events, now := target.reserveEvents(count), readClock()
+		for index := range events {
+			events[index] = NewEvent(kind, now, HashName(getHypervisor(index)), 0)
+		}
+	}
+}
+
 // HashName returns the 32-bit FNV-1a hash of name. Unlike hash/fnv, it does not allocate.
 func HashName(name string) uint32 {
 	hash := uint32(2166136261)
