@@ -51,6 +51,8 @@ type catchUpState struct {
 func (r *Replica) ageEntries() {
 	if r.now >= r.nextOldIndexAt {
 		r.oldIndex, r.nextOldIndex, r.nextOldIndexAt = r.nextOldIndex, r.committedIndex, r.now+cascade.CatchUpTimeout
+		// Peers get old entries through a Load, and each cached one is four objects for the garbage collector to mark.
+		r.log.evictEntries(min(r.oldIndex, r.deliveredIndex))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/consensus/cascade"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
@@ -101,4 +102,16 @@ func TestUnansweredProbeIsNotRepeatedWithItsEntries(t *testing.T) {
 	require.Equal(t, 1, entryCount)
 	s.getLink(leader, followers[0]).dropsLargePackets = false
 	require.True(t, s.runUntil(2*tickInterval, func() bool { return followers[0].appliedIndex == leader.appliedIndex }))
+}
+
+func TestOldAppliedEntriesLeaveTheCache(t *testing.T) {
+	s, leader, _ := startSimulation(t, 1, nil)
+	for range 10 {
+		require.NoError(t, s.proposeAndWait(leader))
+	}
+	require.NotEmpty(t, leader.replica.log.cache)
+	s.runFor(3 * cascade.CatchUpTimeout)
+	require.Empty(t, leader.replica.log.cache)
+	require.NoError(t, s.proposeAndWait(leader))
+	require.Zero(t, leader.blockingReadCount)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 )
 
-// The cache covers a follower that lags by 3 s at 20,000 entries/s.
+// The cache covers a state machine that lags by 3 s at 20,000 entries/s.
 const (
 	maxCachedEntries = 1 << 16
 	maxCachedBytes   = 64 << 20
@@ -81,6 +81,11 @@ func (l *Log) compact(index uint64) {
 	l.memberships = l.getMembershipsAfter(index)
 	l.digests = l.digests[index-l.compactedIndex:]
 	l.compactedIndex = index
+	l.evictEntries(index)
+}
+
+// evictEntries removes the entries up to index from the cache.
+func (l *Log) evictEntries(index uint64) {
 	for len(l.cache) > 0 && l.cache[0].GetIndex() <= index {
 		l.evictOldestEntry()
 	}
