@@ -1,7 +1,10 @@
 // Package buildinfo reports the version of the running binary.
 package buildinfo
 
-import "runtime/debug"
+import (
+	"runtime/debug"
+	"sync"
+)
 
 // version is set by the release build with -ldflags -X.
 var version string
@@ -12,8 +15,13 @@ func GetVersion() string {
 	if version != "" {
 		return version
 	}
+	return getModuleVersion()
+}
+
+// getModuleVersion parses the build information once: every Hello has the version.
+var getModuleVersion = sync.OnceValue(func() string {
 	if info, found := debug.ReadBuildInfo(); found && info.Main.Version != "" {
 		return info.Main.Version
 	}
 	return "(devel)"
-}
+})

@@ -35,6 +35,8 @@ type File struct {
 	// unsyncedLines has the data of those writes since then. It is guarded by mutex.
 	mutex         sync.Mutex
 	unsyncedLines []byte
+	// takenLines is the last result of syncDeferredWrites, whose memory the next call reuses.
+	takenLines []byte
 }
 
 // slowSyncDuration is that of a sync after which writes do not wait for the next, so that a slow disk delays no client.
@@ -133,11 +135,12 @@ func (f *File) deferSync(written []byte) {
 	}
 }
 
-// syncDeferredWrites returns the lines since its last call, and whether they are synced. It may run concurrently with Write.
+// syncDeferredWrites returns the lines since its last call, which are valid until the next, and whether they are synced.
+// It may run concurrently with Write.
 func (f *File) syncDeferredWrites() (lines []byte, isSynced bool) {
 	f.mutex.Lock()
 	lines, needsSync := f.unsyncedLines, f.needsSync.Swap(false)
-	f.unsyncedLines = nil
+	f.unsyncedLines, f.takenLines = f.takenLines[:0], lines
 	f.mutex.Unlock()
 	if !needsSync {
 		return nil, true
