@@ -56,7 +56,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	Switch      vswitch.Switch
 	// WritesInline lets the goroutine that has received a small delta write it to Switch, which saves a wake-up. Set it
-	// only if a write never blocks, as in memory: the agent reads no heartbeat meanwhile. See journal/fleet-cost.md.
+	// only if a write never blocks, as in memory: the agent reads no heartbeat meanwhile. The input is then
+	// saved through a mapping, so no other program may truncate its file. See journal/fleet-cost.md.
 	WritesInline bool
 	// RuntimeDirectory, unless empty, keeps the input across agent restarts.
 	RuntimeDirectory string
@@ -124,6 +125,8 @@ type Agent struct {
 
 	mutex    sync.Mutex
 	selector *selector
+	// timerDeadline is that of timer, since startTime.
+	timerDeadline time.Duration
 	// session is the latest one.
 	session        *session
 	lastSuperseded time.Time
@@ -149,7 +152,7 @@ func New(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	table.writesInline = config.WritesInline
+	table.writesInline, table.retained.isMapped = config.WritesInline, config.WritesInline
 	a := &Agent{
 		config: config, table: table, writeCounts: newWriteCountTracker(config),
 		queries:        newQueryRunner(table),
@@ -235,7 +238,8 @@ func (a *Agent) update(source *link, record func(*selector)) {
 	if a.lifetime.Err() != nil {
 		return
 	}
-	a.selector.advanceClock(time.Since(a.startTime))
+	elapsed := time.Since(a.startTime)
+	a.selector.advanceClock(elapsed)
 	record(a.selector)
 	switch s := a.session; {
 	case s == nil:
@@ -244,7 +248,12 @@ func (a *Agent) update(source *link, record func(*selector)) {
 	case s.isStarting || s.isHandlingRead.Load() || s.link != source && tcpinfo.HasUnreadBytes(s.socket):
 		a.selector.recordBusy() // On an overloaded host, timers run long before a reader does.
 	}
-	a.timer.Reset(a.selector.decide())
+	// Each delta postpones the deadline, and an early timer is harmless, so most deltas leave the timer alone.
+	delay := a.selector.decide()
+	if deadline := elapsed + delay; deadline < a.timerDeadline || a.timerDeadline <= elapsed+delay*2/3 {
+		a.timer.Reset(delay)
+		a.timerDeadline = deadline
+	}
 }
 
 func (a *Agent) getPinnedClusterHash() uint64 {

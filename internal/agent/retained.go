@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
 )
@@ -35,6 +36,9 @@ type retainedInput struct {
 	failed       bool
 	// frames has the received part of a snapshot or a delta, or is nil.
 	frames *[]byte
+	// tail is used only if isMapped.
+	isMapped bool
+	tail     mappedTail
 }
 
 var framePool = sync.Pool{New: func() any { return new([]byte) }}
@@ -42,6 +46,7 @@ var framePool = sync.Pool{New: func() any { return new([]byte) }}
 // addFrame keeps a frame of a snapshot or a delta until that is verified.
 func (r *retainedInput) addFrame(frame protocol.Frame) {
 	if r.frames == nil {
+		prefetch.Slice(r.tail.free[:min(len(r.tail.free), frame.GetSize()+prefetch.LineSize)])
 		r.frames = framePool.Get().(*[]byte)
 	}
 	*r.frames = frame.AppendTo(*r.frames)
@@ -68,6 +73,7 @@ func (r *retainedInput) getPath() string { return filepath.Join(r.directory, ret
 
 func (r *retainedInput) close() {
 	if r.file != nil {
+		_ = r.tail.release(r.file) // The file is valid with the unused part of the window too.
 		r.file.Close()
 		r.file = nil
 	}
@@ -125,8 +131,7 @@ func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) {
 	case change.IsReplayable && change.IsFirst:
 		err = r.replaceFile(encodeFeatureMarker(input), *r.frames)
 	case change.IsReplayable && r.file != nil && r.appendedSize <= maxAppendedSize && !slices.ContainsFunc(change.Added, isHost):
-		r.appendedSize += len(*r.frames)
-		_, err = r.file.Write(*r.frames)
+		err = r.appendFrames(*r.frames)
 	default:
 		err = r.replaceFile(encodeFeatureMarker(input), encodeInput(input))
 	}
@@ -138,6 +143,15 @@ func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) {
 		r.logger.Error("cannot retain the input; a restart will need a controller", "error", err)
 	}
 	r.failed = err != nil
+}
+
+func (r *retainedInput) appendFrames(frames []byte) error {
+	r.appendedSize += len(frames)
+	if r.isMapped {
+		return r.tail.appendFrames(r.file, frames)
+	}
+	_, err := r.file.Write(frames)
+	return err
 }
 
 func isHost(record entry.Record) bool { return record.Kind() == entry.KindHost }
@@ -167,7 +181,7 @@ func (r *retainedInput) replaceFile(marker, frames []byte) error {
 	if err := os.MkdirAll(r.directory, 0o700); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(r.getPath()+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(r.getPath()+".tmp", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

@@ -200,6 +200,7 @@ func (s *session) startDatagrams(frame protocol.Frame) error {
 	connectionReader := s.reader
 	s.receiver = datagram.NewReceiver(secrets, s.dialDatagrams())
 	s.reader = protocol.NewReader(s.receiver, protocol.MaxControllerFrameSize)
+	s.receiver.PrefetchList.AddObjects(s.reader, s.link, s, s.started, s.agent, s.contact, s.contact.candidate)
 	s.background.Go(func() { s.receiver.ReadSegments(frame, connectionReader) })
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 )
 
 // Limits on the payload of one frame.
@@ -156,6 +157,14 @@ const (
 
 // NewReader returns a reader that refuses payloads of more than limit bytes.
 func NewReader(source io.Reader, limit int) *Reader { return &Reader{source: source, limit: limit} }
+
+// AddToPrefetchList adds the start of the buffer, which is all that small frames use.
+func (r *Reader) AddToPrefetchList(list *prefetch.List) {
+	if r.buffer == nil {
+		r.buffer = make([]byte, initialBufferSize)
+	}
+	list.AddObjects((*[4 * prefetch.LineSize]byte)(r.buffer))
+}
 
 // GetBufferedFrame returns the next frame if it has been received whole. The
 // payload is valid until the next call of Fill or ReadFrame.

@@ -3,6 +3,8 @@ package session
 import (
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
+
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -119,6 +121,7 @@ func (r *round) continueScan(now time.Time, status *protocol.Status) {
 	r.unscannedCount = min(r.unscannedCount, len(r.connections))
 	for end := max(0, r.unscannedCount-maxScanStep); r.unscannedCount > end && r.hasRoom(); {
 		r.unscannedCount--
+		prefetch.Object(r.connections[max(0, r.unscannedCount-prefetchDistance)])
 		switch c := r.connections[r.unscannedCount]; {
 		case c.state == stateStandby && len(c.frames) == 0, c.isWriting:
 		case c.job == nil:
@@ -137,6 +140,7 @@ func (r *round) appendChanges(now time.Time, status *protocol.Status) {
 		if c == nil {
 			return
 		}
+		c.job.prefetchNext()
 		r.changes.remove(c)
 		if c.nextDelta.After(now) {
 			r.changes.add(now, c.nextDelta, c.nextDelta, c)
@@ -214,6 +218,7 @@ func (r *round) addOutput(c *connection, start int, delivery datagram.Delivery) 
 	if c.isLossy.Load() {
 		added.class = repairAsLossyPath
 	}
+	prefetch.Object(c.stream)
 	r.outputs, c.isWriting = append(r.outputs, added), true
 	r.packetCount += countPackets(len(r.frames) - start)
 }
@@ -224,6 +229,9 @@ func countPackets(byteCount int) int { return 1 + byteCount/datagram.MaxSize }
 func (r *round) write() {
 	// A round trip starts here, after the wait for the lock.
 	now := time.Now()
+	for _, output := range r.outputs {
+		output.connection.stream.PrefetchState()
+	}
 	for index := range r.outputs {
 		output := &r.outputs[index]
 		c := output.connection
@@ -234,9 +242,7 @@ func (r *round) write() {
 		}
 	}
 	r.server.flushBatch(&r.batch)
-	for _, output := range r.outputs {
-		phasetrace.RecordSwitch(phasetrace.Sent, output.connection.hypervisor, 0)
-	}
+	phasetrace.RecordSwitches(phasetrace.Sent, len(r.outputs), func(index int) string { return r.outputs[index].connection.hypervisor })
 }
 
 // appendSessionFrames appends c's delta and heartbeat, as far as they are due.

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
+
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -27,6 +30,24 @@ func (j *job) skipInvalid() bool {
 		j.nextIndex++
 	}
 	return j.nextIndex < len(j.connections)
+}
+
+// prefetchDistance is the number of connections by which a prefetch precedes their use.
+const prefetchDistance = 4
+
+// prefetchNext prepares the following outputs in two steps, since a connection names the objects of the second.
+func (j *job) prefetchNext() {
+	following := j.connections[j.nextIndex:]
+	if len(following) > prefetchDistance {
+		prefetch.Object(following[prefetchDistance])
+	}
+	if len(following) > prefetchDistance/2 {
+		c := following[prefetchDistance/2]
+		prefetch.Object(c.subscriber)
+		prefetch.Object(c.transport)
+		prefetch.Lines(c.probe, 1)
+		prefetch.Lines(unsafe.StringData(c.hypervisor), 1)
+	}
 }
 
 // jobHeap implements heap.Interface.

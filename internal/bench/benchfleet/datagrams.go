@@ -3,9 +3,11 @@ package benchfleet
 import (
 	"errors"
 	"net"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
@@ -24,8 +26,11 @@ func (h *host) dialDatagram(controller agent.Controller, connection net.Conn) (n
 	if err != nil {
 		return nil, err
 	}
-	return filteredSocket{socket, h, controller.Name}, nil
+	return &filteredSocket{socket, h, controller.Name}, nil
 }
+
+// hasInjectedFault spares each datagram a cache miss until this process gets its first fault.
+var hasInjectedFault atomic.Bool
 
 // filteredSocket drops the datagrams of both directions while a fault separates host from controller.
 type filteredSocket struct {
@@ -34,21 +39,27 @@ type filteredSocket struct {
 	controller string
 }
 
+// AddToPrefetchList implements prefetch.Source.
+func (s *filteredSocket) AddToPrefetchList(list *prefetch.List) { list.AddObjects(s.Conn) }
+
 // SyscallConn gives the agent the arrival times of its datagrams.
-func (s filteredSocket) SyscallConn() (syscall.RawConn, error) {
+func (s *filteredSocket) SyscallConn() (syscall.RawConn, error) {
 	if socket, isSocket := s.Conn.(syscall.Conn); isSocket {
 		return socket.SyscallConn()
 	}
 	return nil, errors.ErrUnsupported
 }
 
-func (s filteredSocket) isBlocked() bool {
+func (s *filteredSocket) isBlocked() bool {
+	if !hasInjectedFault.Load() {
+		return false
+	}
 	s.host.networkMutex.Lock()
 	defer s.host.networkMutex.Unlock()
 	return !s.host.canReach(s.controller) || s.host.link != nil && s.host.link.IsBlocked()
 }
 
-func (s filteredSocket) Read(buffer []byte) (int, error) {
+func (s *filteredSocket) Read(buffer []byte) (int, error) {
 	for {
 		size, err := s.Conn.Read(buffer)
 		if err != nil || !s.isBlocked() {
@@ -57,7 +68,7 @@ func (s filteredSocket) Read(buffer []byte) (int, error) {
 	}
 }
 
-func (s filteredSocket) Write(packet []byte) (int, error) {
+func (s *filteredSocket) Write(packet []byte) (int, error) {
 	if s.isBlocked() {
 		return len(packet), nil
 	}

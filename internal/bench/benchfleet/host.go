@@ -128,6 +128,7 @@ func (h *host) listSnapshots() []Snapshot {
 }
 
 func (h *host) injectFault(request faultRequest) (undo func(), err error) {
+	hasInjectedFault.Store(true)
 	switch {
 	case request.Action == fault.RestartAgent:
 		h.observeAgent()

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
 )
@@ -27,10 +28,14 @@ func NewRecorder(hypervisor string, recorded *memory.Switch) *Recorder {
 	return &Recorder{Switch: recorded, hypervisor: hypervisor}
 }
 
+// AddToPrefetchList implements prefetch.Source.
+func (r *Recorder) AddToPrefetchList(list *prefetch.List) { list.AddObjects(r.Switch) }
+
 // Apply implements vswitch.Switch.
 func (r *Recorder) Apply(batch *vswitch.Batch) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	prefetch.Slice(r.encoder.encoded[max(len(r.encoder.encoded)-1, 0):min(len(r.encoder.encoded)+maxEncodedBatchSize/2, cap(r.encoder.encoded))])
 	err := r.Switch.Apply(batch)
 	if err == nil {
 		r.recordBatch()

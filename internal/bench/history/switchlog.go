@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -47,9 +48,16 @@ const (
 
 // BatchEncoder builds SwitchLog.Encoded. The zero value is an empty log.
 type BatchEncoder struct {
+	// The log is chunks and then encoded. Growing one slice would be a quarter of a fleet's garbage.
+	chunks   [][]byte
 	encoded  []byte
 	previous Batch
 }
+
+const (
+	maxEncodedBatchSize = 1 + 7*binary.MaxVarintLen64 + 8
+	chunkSize           = 8 << 10
+)
 
 // Append adds batch to the log.
 func (e *BatchEncoder) Append(batch Batch) {
@@ -59,6 +67,9 @@ func (e *BatchEncoder) Append(batch Batch) {
 	}
 	if batch.Writes != (vswitch.Difference{}) || batch.IdenticalWrites != 0 || batch.Digest != e.previous.Digest {
 		flags |= hasWrites
+	}
+	if len(e.encoded) > chunkSize-maxEncodedBatchSize {
+		e.chunks, e.encoded = append(e.chunks, e.encoded), make([]byte, 0, chunkSize)
 	}
 	encoded := append(e.encoded, flags)
 	encoded = binary.AppendUvarint(encoded, uint64(batch.Time/1000-e.previous.Time/1000))
@@ -76,7 +87,9 @@ func (e *BatchEncoder) Append(batch Batch) {
 }
 
 // Bytes returns the log so far. Later calls to Append do not change it.
-func (e *BatchEncoder) Bytes() []byte { return e.encoded[:len(e.encoded):len(e.encoded)] }
+func (e *BatchEncoder) Bytes() []byte {
+	return slices.Concat(append(slices.Clip(e.chunks), e.encoded)...)
+}
 
 // AppendBatches decodes the log and appends its batches to batches.
 func (l *SwitchLog) AppendBatches(batches []Batch) ([]Batch, error) {

@@ -11,6 +11,11 @@ const LineSize = 64
 // count must be positive. The lines may extend past start's allocation.
 func Lines[T any](start *T, count int) { loadLines(unsafe.Pointer(start), count) }
 
+// Object starts loading the cache lines of *object, which may be nil.
+func Object[T any](object *T) {
+	loadLines(unsafe.Pointer(object), countLines(unsafe.Pointer(object), unsafe.Sizeof(*object)))
+}
+
 // Slice starts loading all cache lines of values.
 func Slice[T any](values []T) {
 	if len(values) > 0 {

@@ -9,7 +9,9 @@ import (
 	"os"
 	"sync"
 	"time"
+	"unsafe"
 
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
@@ -25,7 +27,8 @@ const (
 // reads the socket itself, so a delta costs one wake-up.
 type Receiver struct {
 	socket net.Conn
-	packet [MaxSize]byte
+	// PrefetchList is loaded after each read of socket. Only the goroutine that calls Read may change it.
+	PrefetchList prefetch.List
 
 	mutex sync.Mutex
 	// drained is signaled when stream.ready has become empty, and by Close.
@@ -39,6 +42,7 @@ type Receiver struct {
 	nextOffer     time.Time
 	offerInterval time.Duration
 	output        []byte
+	packet        [MaxSize]byte
 }
 
 // NewReceiver returns a receiver that owns socket, which is connected to the controller's UDP port.
@@ -48,6 +52,9 @@ func NewReceiver(secrets Secrets, socket net.Conn) *Receiver {
 		opener: opener{secret: secrets.fromController}, sealer: sealer{sessionID: secrets.sessionID, secret: secrets.fromAgent},
 	}
 	r.drained.L = &r.mutex
+	// The first key serves for hours.
+	r.opener.key = deriveKey(r.opener.secret, 0)
+	r.PrefetchList.AddObjects(r.opener.key, socket)
 	return r
 }
 
@@ -145,6 +152,7 @@ func (r *Receiver) Read(buffer []byte) (int, error) {
 	}
 	count, _ := r.stream.ready.Read(buffer)
 	if r.stream.ready.Len() == 0 {
+		r.stream.ready.Reset() // The next bytes then use the same cache lines.
 		if r.stream.ready.Cap() > 4*maxReadySize {
 			r.stream.ready = bytes.Buffer{}
 		}
@@ -157,7 +165,10 @@ func (r *Receiver) Read(buffer []byte) (int, error) {
 func (r *Receiver) readDatagram() error {
 	r.mutex.Unlock()
 	size, err := r.socket.Read(r.packet[:])
+	prefetch.Lines(r, int(unsafe.Offsetof(r.packet)/prefetch.LineSize)+1)
+	r.PrefetchList.Prefetch()
 	r.mutex.Lock()
+	prefetch.Slice(r.stream.ready.AvailableBuffer()[:min(size, r.stream.ready.Available())])
 	switch {
 	case err == nil:
 		r.handleDatagram(r.packet[:size])

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
+
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
@@ -31,6 +33,7 @@ const (
 	minHoldDown = 500 * time.Millisecond
 	maxHoldDown = 30 * time.Second
 
+	typicalMessageSize     = 192
 	maxSegmentSize         = 128 << 10
 	maxRetainedSegmentSize = 16 << 10
 )
@@ -122,6 +125,15 @@ func (s *Sender) GetSessionID() uint64 { return s.sealer.sessionID }
 
 // IsActive reports whether messages are sent as datagrams.
 func (s *Sender) IsActive() bool { return s.isActive.Load() }
+
+// PrefetchState starts loading what Send uses, so that the cache misses of a batch of senders overlap.
+func (s *Sender) PrefetchState() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	prefetch.Target(s.sealer.key)
+	prefetch.Object(s.route)
+	prefetch.Slice(s.unacknowledged[len(s.unacknowledged):min(len(s.unacknowledged)+typicalMessageSize, cap(s.unacknowledged))])
+}
 
 // Start begins the stream with an empty segment. Until then, frames go to the connection unchanged.
 func (s *Sender) Start() {

@@ -33,6 +33,8 @@ type Route struct {
 	name []byte
 	// control sets the source address: an agent's socket accepts only the one that it has dialed.
 	control []byte
+	// storage holds name and control, also for IPv6, so that a route is one cache miss.
+	storage [72]byte
 }
 
 // NewPeerRoute returns the route to remote from the source address that the kernel chooses.
@@ -58,6 +60,8 @@ func newRoute(local netip.Addr, remote netip.AddrPort) *Route {
 	} else {
 		route.control = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: local.As16()})
 	}
+	stored := append(append(route.storage[:0], route.control...), route.name...)
+	route.control, route.name = stored[:len(route.control)], stored[len(route.control):]
 	return route
 }
 
