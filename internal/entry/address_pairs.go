@@ -42,15 +42,17 @@ func (e Entry) PortAddressPair() PortAddressPair {
 // VirtualPrefix, in PartitionNetwork, says that the holders of the addresses of Prefix are learned from ARP.
 type VirtualPrefix struct {
 	Prefix Prefix
+	// IsInProvider is set, from feature version 5, in a provider network.
+	IsInProvider bool
 }
 
 // Encode returns the entry.
 func (p VirtualPrefix) Encode() Entry {
-	return newExtendedEntry(KindVirtualPrefix, p.Prefix.encode(), 0)
+	return newExtendedEntry(KindVirtualPrefix, p.Prefix.encode(), encodeBool(p.IsInProvider))
 }
 
 // VirtualPrefix decodes an entry of KindVirtualPrefix.
-func (e Entry) VirtualPrefix() VirtualPrefix { return VirtualPrefix{decodePrefix(e.Key)} }
+func (e Entry) VirtualPrefix() VirtualPrefix { return VirtualPrefix{decodePrefix(e.Key), e.Value == 1} }
 
 // AddressCandidate, in PartitionNetwork, says that the port with MAC may hold the addresses of its VirtualPrefix at Index.
 type AddressCandidate struct {

@@ -82,6 +82,9 @@ const (
 	PartitionTunnelPeers PartitionKind = 8
 	// PartitionServices holds the entries of a network that only the hypervisors of its own ports need.
 	PartitionServices PartitionKind = 9
+	// PartitionPublicAddresses holds, from feature version 5, a Neighbor with RoleFloating for each floating IP and each IP of
+	// another tenant's port in a provider network. Only the hypervisors of that network's ports with address pairs need it.
+	PartitionPublicAddresses PartitionKind = 10
 )
 
 // PartitionID identifies a partition: a resource number above four bits of

@@ -166,8 +166,10 @@ const (
 	RoleDefault NeighborRole = 0
 	// RoleBound is for the IP of a bound port.
 	RoleBound NeighborRole = 1
-	// RoleFloating is for a floating IP, which has the Owner of its port. It resolves nothing.
+	// RoleFloating is for a floating IP, which has the Owner of its port and no MAC, or for a foreign port's IP in PartitionPublicAddresses. It resolves nothing.
 	RoleFloating NeighborRole = 2
+	// RoleLocal marks a LocalAddress.
+	RoleLocal NeighborRole = 3
 )
 
 // Encode returns the entry.
@@ -371,17 +373,21 @@ type Member struct {
 	HasVersion4Flows bool
 	// IsInProvider is set, from feature version 4, if the port is in a provider network. Only then can its packets arrive at a floating IP.
 	IsInProvider bool
+	// IsScoped is set with IsInProvider from feature version 5. The entry then applies only where the address is in a CIDR of
+	// the rule's port's provider network, if that is Network. With Network 0 it applies only where the address is in no such CIDR.
+	IsScoped bool
+	Network  uint32
 }
 
 // Encode returns the entry.
 func (m Member) Encode() Entry {
 	hasVersion4Flows := m.HasVersion4Flows && m.GroupIndex >= GroupBlockSize
-	return newEntry(KindMember, encodeBool(m.IsInProvider)<<32|uint64(m.IP), encodeBool(hasVersion4Flows)<<48|uint64(m.GroupIndex)<<32|uint64(m.Tenant))
+	return newEntry(KindMember, uint64(m.Network)<<34|encodeBool(m.IsScoped)<<33|encodeBool(m.IsInProvider)<<32|uint64(m.IP), encodeBool(hasVersion4Flows)<<48|uint64(m.GroupIndex)<<32|uint64(m.Tenant))
 }
 
 // Member decodes an entry of KindMember.
 func (e Entry) Member() Member {
-	return Member{IP(e.Key), uint32(e.Value), uint16(e.Value >> 32), e.Value>>48 == 1, e.Key>>32&1 == 1}
+	return Member{IP(e.Key), uint32(e.Value), uint16(e.Value >> 32), e.Value>>48 == 1, e.Key>>32&1 == 1, e.Key>>33&1 == 1, uint32(e.Key>>34) & MaxNetwork}
 }
 
 func newPortEntry(kind Kind, slot uint16, key, value uint64) Entry {

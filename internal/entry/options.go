@@ -24,11 +24,14 @@ const (
 	OptionUnfilteredPortsTracked PipelineOptions = 1 << 18
 	// OptionPeerOwnersCarried names the sender's owner in each packet to a floating IP.
 	OptionPeerOwnersCarried PipelineOptions = 1 << 19
+	// OptionPublicAddressesOmitted replaces the flows of a provider network's remote floating IPs and foreign ports. It requires OptionPeerOwnersCarried.
+	OptionPublicAddressesOmitted PipelineOptions = 1 << 48
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
 const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOversizedReported | OptionOwnAnnouncementsMetered | OptionInterfacesMarked |
 	OptionPriorityTagsRemoved |
+	OptionPublicAddressesOmitted |
 	OptionOtherDHCPForwarded |
 	OptionUnfilteredPortsTracked |
 	OptionPeerOwnersCarried

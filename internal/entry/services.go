@@ -37,14 +37,16 @@ type GuestRoute struct {
 	NextHop     IP
 	// IsProvider says that floating IPs use the route as well.
 	IsProvider bool
+	// IsLink is set, from feature version 5, for a CIDR of a provider network.
+	IsLink bool
 }
 
 // Encode returns the entry.
 func (r GuestRoute) Encode() Entry {
-	return newExtendedEntry(KindGuestRoute, encodeBool(r.NextHop == 0)<<38|r.Destination.encode(), encodeBool(r.IsProvider)<<32|uint64(r.NextHop))
+	return newExtendedEntry(KindGuestRoute, encodeBool(r.NextHop == 0)<<38|r.Destination.encode(), encodeBool(r.IsLink)<<33|encodeBool(r.IsProvider)<<32|uint64(r.NextHop))
 }
 
 // GuestRoute decodes an entry of KindGuestRoute.
 func (e Entry) GuestRoute() GuestRoute {
-	return GuestRoute{decodePrefix(e.Key), IP(e.Value), e.Value>>32 == 1}
+	return GuestRoute{decodePrefix(e.Key), IP(e.Value), e.Value>>32&1 == 1, e.Value>>33 == 1}
 }

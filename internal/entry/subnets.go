@@ -72,7 +72,7 @@ func (r SubnetRoute) Encode() Entry {
 // SubnetRoute decodes an entry of KindSubnetRoute.
 func (e Entry) SubnetRoute() SubnetRoute {
 	destination := Prefix{IP(e.Value >> 32), uint8(e.Key >> subnetRouteLengthShift & 63)}
-	return SubnetRoute{decodeCompactPrefix(e.Key), uint8(e.Key >> subnetIndexShift), GuestRoute{destination, IP(e.Value), e.Key>>subnetProviderShift&1 == 1}}
+	return SubnetRoute{decodeCompactPrefix(e.Key), uint8(e.Key >> subnetIndexShift), GuestRoute{Destination: destination, NextHop: IP(e.Value), IsProvider: e.Key>>subnetProviderShift&1 == 1}}
 }
 
 // NetworkMTU is the length of the longest IP packet that may be routed into a network. It is in

@@ -16,7 +16,7 @@ func TestEscapedAndWideEntriesRoundTrip(t *testing.T) {
 	for _, subnet := range []Prefix{{}, {1 << 31, 1}, {1<<32 - 256, 24}, {0, 32}, {1<<32 - 1, 32}} {
 		checkRoundTrip(t, KindSubnetDHCPServer, Entry.SubnetDHCPServer, SubnetDHCPServer{subnet, DHCPServer{1<<32 - 1, 65535}})
 		checkRoundTrip(t, KindSubnetDNSServer, Entry.SubnetDNSServer, SubnetDNSServer{subnet, DNSServer{255, 1<<32 - 1}})
-		checkRoundTrip(t, KindSubnetRoute, Entry.SubnetRoute, SubnetRoute{Subnet: subnet}, SubnetRoute{subnet, 255, GuestRoute{Prefix{1<<32 - 1, 32}, 1<<32 - 1, true}})
+		checkRoundTrip(t, KindSubnetRoute, Entry.SubnetRoute, SubnetRoute{Subnet: subnet}, SubnetRoute{subnet, 255, GuestRoute{Prefix{1<<32 - 1, 32}, 1<<32 - 1, true, false}})
 	}
 	checkRoundTrip(t, KindNetworkMTU, Entry.NetworkMTU, NetworkMTU{576, false}, NetworkMTU{65535, true})
 	checkRoundTrip(t, KindIPv6Neighbor, Entry.IPv6Neighbor, IPv6Neighbor{}, IPv6Neighbor{maxIPv6, macMask, MaxOwner, MaxNetwork, true})

@@ -54,6 +54,7 @@ var features = []*feature{
 	&interfaceMarkFeature,
 	&unfilteredTrackingFeature,
 	&peerOwnerFeature,
+	&publicAddressFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

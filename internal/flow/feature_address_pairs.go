@@ -122,7 +122,11 @@ var addressPairFeature = feature{
 		},
 		entry.KindVirtualPrefix: {
 			func(record entry.Record) flowList {
-				return flowList{newFlow(shapeVirtualPrefix, uint64(record.Partition.Number()), packPrefix(record.VirtualPrefix().Prefix), 0)}
+				network, virtual := uint64(record.Partition.Number()), record.VirtualPrefix()
+				if ip := uint64(virtual.Prefix.IP); virtual.IsInProvider && virtual.Prefix.Length == 32 {
+					return flowList{newFlow(shapeProviderVirtualARP, network, ip, 0), newFlow(shapeProviderVirtualAddress, network, ip, 0)}
+				}
+				return flowList{newFlow(shapeVirtualPrefix, network, packPrefix(virtual.Prefix), 0)}
 			},
 			func(record entry.Record, names Names) string {
 				return fmt.Sprintf("%s: ports may announce addresses of %s", names.Network(record.Partition.Number()), record.VirtualPrefix().Prefix)

@@ -94,6 +94,9 @@ var floatingIPFeature = feature{
 					return flowList{}
 				}
 				packed := packPrefix(route.Destination)
+				if route.IsLink {
+					return compileLink(uint64(record.Partition.Number()), packed)
+				}
 				if route.NextHop == 0 {
 					packed |= 1 << 63
 				}

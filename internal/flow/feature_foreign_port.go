@@ -85,6 +85,9 @@ func matchReceiver(slot uint64) []Match {
 
 // AppendNeighbor appends NewNeighbor, and for a foreign port the flow that names its tenant.
 func AppendNeighbor(flows []Flow, network uint32, neighbor entry.Neighbor) []Flow {
+	if address, isLocal := neighbor.AsLocalAddress(); isLocal {
+		return appendLocalAddress(flows, address)
+	}
 	if neighbor.Role == entry.RoleFloating {
 		return append(flows, newFlow(shapeFloatingOwner, uint64(network), uint64(neighbor.IP), uint64(neighbor.Owner)))
 	}

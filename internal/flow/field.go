@@ -65,6 +65,7 @@ const (
 	FieldTCPDestination
 	FieldUDPSource
 	FieldUDPDestination
+	FieldTCPFlags // Matched only on tcpFlagSYN and tcpFlagACK.
 
 	// The other fields are aliases for bits of the registers. Rule.Matches has those registers instead.
 
@@ -87,6 +88,7 @@ const (
 	classLegacy fieldCode = 0x0000 << 7 // NXM_OF_*
 	classNicira fieldCode = 0x0001 << 7 // NXM_NX_*
 	classBasic  fieldCode = 0x8000 << 7 // OXM_OF_*
+	classONF    fieldCode = 0xffff << 7 // ONFOXM_ET_*, whose header experimenterONF follows.
 )
 
 // fieldDeclaration is all that the text form, the wire format and Values need to know of a field.
@@ -168,6 +170,7 @@ var fields = [FieldCount]fieldDeclaration{
 	FieldTCPDestination:           declareField("tp_dst", "tcp_dst", "NXM_OF_TCP_DST", 16, decimal, classBasic+14, classLegacy+10),
 	FieldUDPSource:                declareField("tp_src", "udp_src", "NXM_OF_UDP_SRC", 16, decimal, classBasic+15, classLegacy+11),
 	FieldUDPDestination:           declareField("tp_dst", "udp_dst", "NXM_OF_UDP_DST", 16, decimal, classBasic+16, classLegacy+12),
+	FieldTCPFlags:                 declareField("tcp_flags", "tcp_flags", "NXM_NX_TCP_FLAGS", 16, hexadecimal, classONF+42, 0),
 	FieldWideRegister3:            declareField("xxreg3", "xxreg3", "NXM_NX_XXREG3", 128, hexadecimal, classNicira+114, 0),
 
 	fieldPhase:       {parent: registerFlags, offset: 0, width: 8},
@@ -208,6 +211,9 @@ const (
 	// ICMPFragmentationNeeded is a FieldICMPCode of ICMPUnreachable.
 	ICMPFragmentationNeeded = 4
 )
+
+// Bits of FieldTCPFlags.
+const tcpFlagSYN, tcpFlagACK = 1 << 1, 1 << 4
 
 // Bits of FieldConntrackState, as Open vSwitch numbers them.
 const (

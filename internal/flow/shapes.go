@@ -102,6 +102,21 @@ const (
 	shapeMarkedOutput
 	shapeUnfilteredCopy
 	shapeFloatingSource
+	shapeOnLinkOwnerless
+	shapeOnLinkPeer
+	shapeLocalPeer
+	shapeProviderMember
+	shapeLocalOwner
+	shapeLocalSourceOwner
+	shapeLocalSender
+	shapeFloatingSender
+	shapeKeptOwnerLookup
+	shapeKeptReplyOwner
+	shapeUnnamedReply
+	shapeKeptRequestSource
+	shapeKeptReplyDestination
+	shapeProviderVirtualARP
+	shapeProviderVirtualAddress
 )
 
 // The wide shapes. Those from wideShapeLimit on are in unpacked_flags.go.
@@ -239,6 +254,9 @@ func NewRule(group uint32, rule entry.Rule) Flow {
 // AppendMember appends the first clause of group's conjunction, in egress or in ingress rules.
 func AppendMember(flows []Flow, group uint32, egress bool, member entry.Member) []Flow {
 	operands := packWords(uint32(getRuleTable(egress)), uint32(member.IP))
+	if member.IsScoped {
+		return appendFlow(flows, shapeProviderMember, member.Encode().Value, uint64(member.Network)<<40|operands, uint64(group))
+	}
 	if member.IsInProvider {
 		operands |= providerMemberBit
 	}

@@ -39,12 +39,15 @@ const (
 	TableLearned        Table = 51
 	TableFloatingOwner  Table = 52
 	TableGatewayPort    Table = 53
+	TableOnLink         Table = 54
 	TableResolved       Table = 55
 	TableFragmentMTU    Table = 56
 	TableLocalSwitch    Table = 60
 	TableRemoteSwitch   Table = 65
 	TableCopy           Table = 66
 	TablePhysicalSource Table = 67
+	TableKeptOwner      Table = 68
+	TablePublicPeer     Table = 69
 	TableOutput         Table = 70
 	TableOutputMark     Table = 71
 	TableAgent          Table = 80
@@ -89,6 +92,9 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableLearned:        {"learned addresses", "the address has not been learned"},
 	TableFloatingOwner:  {"floating IP: owner", "the lookup failed"},
 	TableGatewayPort:    {"gateway ports", "the lookup failed"},
+	TableOnLink:         {"on-link peer", "the lookup failed"},
+	TableKeptOwner:      {"kept owner", "the lookup failed"},
+	TablePublicPeer:     {"public peer", "the lookup failed"},
 	TableARPKind:        {"ARP announcement", "the addresses were not compared"},
 	TableCopy:           {"migration copy", "the copy is for this hypervisor"},
 	TableFragments:      {"floating IP: fragments", "conntrack could not translate the fragmented datagram"},

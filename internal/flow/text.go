@@ -103,7 +103,9 @@ func (m Match) appendText(text []byte) []byte {
 	text = append(append(text, declared.matchName...), '=')
 	switch {
 	case m.Field == FieldConntrackState:
-		return m.appendStateFlags(text)
+		return m.appendFlags(text, "new", "est", "rel", "rpl", "inv", "trk")
+	case m.Field == FieldTCPFlags:
+		return m.appendFlags(text, "fin", "syn", "rst", "psh", "ack")
 	case m.IsExact():
 		return declared.notation.appendValue(text, m.Value)
 	case declared.notation == dottedIP || declared.notation == colonIPv6:
@@ -114,8 +116,9 @@ func (m Match) appendText(text []byte) []byte {
 	return fmt.Appendf(text, "%#x/%#x", m.Value.Low, m.Mask.Low)
 }
 
-func (m Match) appendStateFlags(text []byte) []byte {
-	for bit, name := range [...]string{"new", "est", "rel", "rpl", "inv", "trk"} {
+// appendFlags takes the names of the bits, from the lowest on.
+func (m Match) appendFlags(text []byte, names ...string) []byte {
+	for bit, name := range names {
 		switch {
 		case m.Value.Low>>bit&1 == 1:
 			text = append(append(text, '+'), name...)

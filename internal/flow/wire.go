@@ -12,7 +12,8 @@ import (
 var wire = binary.BigEndian
 
 const (
-	hasMaskBit = 1 << 8
+	hasMaskBit      = 1 << 8
+	experimenterONF = 0x4f4e4600
 
 	instructionApplyActions = 4
 	instructionMeter        = 6
@@ -61,12 +62,20 @@ func AppendActions(buffer []byte, actions []Action) []byte {
 
 func (m Match) appendWire(buffer []byte) []byte {
 	size, header := m.Field.Width()/8, uint32(fields[m.Field].code)<<9
-	if m.IsExact() {
-		return m.Value.appendWire(wire.AppendUint32(buffer, header|uint32(size)), size)
+	start := len(buffer)
+	buffer = wire.AppendUint32(buffer, 0)
+	if m.Field.hasExperimenter() {
+		buffer = wire.AppendUint32(buffer, experimenterONF)
 	}
-	buffer = wire.AppendUint32(buffer, header|hasMaskBit|uint32(2*size))
-	return m.Mask.appendWire(m.Value.appendWire(buffer, size), size)
+	buffer = m.Value.appendWire(buffer, size)
+	if !m.IsExact() {
+		buffer, header = m.Mask.appendWire(buffer, size), header|hasMaskBit
+	}
+	wire.PutUint32(buffer[start:], header|uint32(len(buffer)-start-4))
+	return buffer
 }
+
+func (f Field) hasExperimenter() bool { return fields[f].code >= classONF }
 
 func (b Bits) appendWire(buffer []byte, size int) []byte {
 	var bytes [16]byte
@@ -156,6 +165,9 @@ func decodeMatch(encoded []byte) Match {
 	var payload [32]byte
 	copy(payload[:], encoded[4:])
 	field := decodeHeader(encoded)
+	if field.hasExperimenter() {
+		copy(payload[:], payload[4:])
+	}
 	decodeBits := func(bytes []byte) Bits {
 		return Bits{wire.Uint64(bytes), wire.Uint64(bytes[8:])}.shiftRight(128 - field.Width())
 	}

@@ -250,7 +250,8 @@ func (p *Port) countEntries() int {
 
 func (p *Port) changesDependencies(other Resource) bool {
 	port, isPut := other.(*Port)
-	return !isPut || !p.hasEqualHypervisors(port) || port.Network != p.Network || !slices.Equal(port.Groups, p.Groups)
+	return !isPut || !p.hasEqualHypervisors(port) || port.Network != p.Network || !slices.Equal(port.Groups, p.Groups) ||
+		port.NeedsPublicAddresses() != p.NeedsPublicAddresses()
 }
 
 func getPortIDFromMAC(_, value []byte) string {

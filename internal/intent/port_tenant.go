@@ -14,6 +14,12 @@ func getHostTenant(form Resource) uint32 {
 // IsForeign reports whether p is in another tenant's network.
 func (p *Port) IsForeign() bool { return getHostTenant(p) != 0 }
 
+// HasPublicAddresses reports whether p is in another tenant's provider network.
+func (p *Port) HasPublicAddresses() bool { return p.IsInProvider && p.IsForeign() }
+
+// NeedsPublicAddresses reports whether p could claim addresses of others in a provider network, so that its switch must know them.
+func (p *Port) NeedsPublicAddresses() bool { return p.IsInProvider && p.countPairEntries() > 0 }
+
 // getHostUsage returns what p adds to the usage of its host tenant.
 func (p *Port) getHostUsage() Usage {
 	return Usage{Resources: 1, Ports: 1, Migrations: p.countMigrations(), Entries: 1 + p.countNeighbors()}

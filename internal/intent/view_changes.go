@@ -55,10 +55,11 @@ func (s hypervisorSet) countCommon(other hypervisorSet) (count int) {
 
 // portScan describes the ports of one network or group.
 type portScan struct {
-	hypervisors [2]hypervisorSet
-	// ipCount and boundCount are of the end state.
-	ipCount, boundCount int
-	isComplete          bool
+	// publicViews has the hypervisors with the network's entry.PartitionPublicAddresses.
+	hypervisors, publicViews [2]hypervisorSet
+	// The counts are of the end state. publicCount is that of the IPs for which hasPublicAddresses holds.
+	ipCount, boundCount, publicCount, memberCount int
+	isComplete                                    bool
 }
 
 type viewMeter struct {
@@ -160,6 +161,7 @@ func (m *viewMeter) indexChange(change Change) {
 			m.oldRoutersByNumber[router.Number] = nil
 		}
 	case *Port:
+		m.addPublicView(old, before)
 		for binding := range old.ScanBindings {
 			m.addHypervisor(&m.getPortScan(KindNetwork, old.Network).hypervisors[before], binding.Hypervisor)
 			for _, group := range old.Groups {
@@ -261,16 +263,21 @@ func (m *viewMeter) addPort(port, other *Port, side side, isMoved bool) {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, migrationEntryCount)
 	}
 	hasEqualIPs := other != nil && port.hasEqualAddresses(other)
-	if !hasEqualIPs || port.Network != other.Network || port.MAC != other.MAC || port.Tenant != other.Tenant ||
-		m.GetFeatureVersion() >= FeatureVersion4 && port.IsForeign() != other.IsForeign() {
+	hasOtherNeighbors := !hasEqualIPs || port.Network != other.Network || port.MAC != other.MAC || port.Tenant != other.Tenant ||
+		m.GetFeatureVersion() >= FeatureVersion4 && port.IsForeign() != other.IsForeign() || m.hasPublicAddresses(port) != m.hasPublicAddresses(other)
+	if m.hasPublicAddresses(port) {
+		if hasOtherNeighbors {
+			m.addEntries(entry.PartitionPublicAddresses, port.Network, side, port.countNeighbors())
+		}
+	} else if hasOtherNeighbors {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, 1+port.countNeighbors()+port.countPairEntries())
 	} else if (port.TunnelIP != other.TunnelIP || port.NetworkTag != other.NetworkTag) && port.Hypervisor != 0 {
 		m.addEntries(entry.PartitionNetwork, port.Network, side, 1)
 	}
 	for _, group := range port.Groups {
 		if !hasEqualIPs || port.Tenant != other.Tenant || !slices.Contains(other.Groups, group) {
-			m.addEntries(entry.PartitionSources, group.Number, side, port.countMembers())
-			m.addEntries(entry.PartitionDestinations, group.Number, side, port.countMembers())
+			m.addEntries(entry.PartitionSources, group.Number, side, m.countMemberEntries(port)*port.countMembers())
+			m.addEntries(entry.PartitionDestinations, group.Number, side, m.countMemberEntries(port)*port.countMembers())
 		}
 	}
 	if isMoved && port.Hypervisor != 0 {
@@ -397,11 +404,20 @@ func (m *viewMeter) scanPorts(kind Kind, number uint32) *portScan {
 	scan.isComplete = true
 	m.scanIndex(kinds.referenceTables[kind][KindPort][0], number, KindPort, func(resource Resource, isChanged bool) {
 		port := resource.(*Port)
-		scan.ipCount += port.countNeighbors() + port.countPairEntries()
-		if port.Hypervisor == 0 {
-			return
+		scan.memberCount += m.countMemberEntries(port) * (port.countNeighbors() + port.countPairEntries())
+		if m.hasPublicAddresses(port) {
+			scan.publicCount += port.countNeighbors()
+		} else {
+			scan.ipCount += port.countNeighbors() + port.countPairEntries()
+			scan.boundCount += int(min(1, port.Hypervisor))
 		}
-		scan.boundCount += 1 + migrationEntryCount*port.countMigrations()
+		scan.boundCount += migrationEntryCount * port.countMigrations()
+		if kind == KindNetwork {
+			m.addPublicView(port, after)
+			if !isChanged {
+				m.addPublicView(port, before)
+			}
+		}
 		for binding := range port.ScanBindings {
 			m.addHypervisor(&scan.hypervisors[after], binding.Hypervisor)
 			if !isChanged {
@@ -429,12 +445,17 @@ func (m *viewMeter) measurePartition(partition entry.PartitionID) (views [2]hype
 	switch number := partition.Number(); partition.Kind() {
 	case entry.PartitionNetwork:
 		scan := m.scanPorts(KindNetwork, number)
-		views, size = scan.hypervisors, scan.ipCount+scan.boundCount+m.countFloatingOwners(number)
+		views, size = scan.hypervisors, scan.ipCount+scan.boundCount
+		if GetFloatingOwnerKind(m.GetFeatureVersion()) == entry.PartitionNetwork {
+			size += m.countFloatingOwners(number)
+		}
 		for side := before; side <= after; side++ {
 			if router := m.findRouter(number, side); router != nil {
 				views[side] = m.getRouterViews(router, side)
 			}
 		}
+	case entry.PartitionPublicAddresses:
+		views, size = m.measurePublicAddresses(number)
 	case entry.PartitionServices:
 		views, size = m.scanPorts(KindNetwork, number).hypervisors, m.countServiceEntries(number)
 	case entry.PartitionRouter:
@@ -445,7 +466,7 @@ func (m *viewMeter) measurePartition(partition entry.PartitionID) (views [2]hype
 	default:
 		views = m.findRemoteViews(partition)
 		if len(views[before])+len(views[after]) > 0 {
-			size = m.scanPorts(KindSecurityGroup, number).ipCount
+			size = m.scanPorts(KindSecurityGroup, number).memberCount
 		}
 	}
 	return views, size

@@ -6,7 +6,43 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// This file counts the entries that FeatureVersion4 adds for the ports and the floating IPs of provider networks.
+// This file counts the entries that FeatureVersion4 and FeatureVersion5 add for the ports and the floating IPs of provider networks.
+
+// GetFloatingOwnerKind returns the kind of a provider network's partition that has its floating IPs at featureVersion.
+func GetFloatingOwnerKind(featureVersion uint32) entry.PartitionKind {
+	if featureVersion >= FeatureVersion5 {
+		return entry.PartitionPublicAddresses
+	}
+	return entry.PartitionNetwork
+}
+
+// hasPublicAddresses reports whether the IPs of port are in entry.PartitionPublicAddresses.
+func (m *viewMeter) hasPublicAddresses(port *Port) bool {
+	return m.GetFeatureVersion() >= FeatureVersion5 && port.HasPublicAddresses()
+}
+
+// countMemberEntries returns the number of entries of each of the port's addresses in the partition of a remote group.
+func (m *viewMeter) countMemberEntries(port *Port) int {
+	if m.GetFeatureVersion() >= FeatureVersion5 && port.IsInProvider {
+		return 2
+	}
+	return 1
+}
+
+// addPublicView records that a port in network, in its form on side, gives its hypervisors the network's public addresses.
+func (m *viewMeter) addPublicView(port *Port, side side) {
+	if m.GetFeatureVersion() >= FeatureVersion5 && port.NeedsPublicAddresses() {
+		for binding := range port.ScanBindings {
+			m.addHypervisor(&m.getPortScan(KindNetwork, port.Network).publicViews[side], binding.Hypervisor)
+		}
+	}
+}
+
+// measurePublicAddresses is measurePartition for entry.PartitionPublicAddresses.
+func (m *viewMeter) measurePublicAddresses(network uint32) (views [2]hypervisorSet, size int) {
+	scan := m.scanPorts(KindNetwork, network)
+	return scan.publicViews, scan.publicCount + m.countFloatingOwners(network)
+}
 
 // hasEqualFloatingOwners reports whether both forms of a port give its floating IPs the same entries. other may be nil.
 func (p *Port) hasEqualFloatingOwners(other *Port) bool {
@@ -17,19 +53,22 @@ func (p *Port) hasEqualFloatingOwners(other *Port) bool {
 func (m *viewMeter) addProviderEntries(port, other *Port, side side) {
 	if m.GetFeatureVersion() >= FeatureVersion4 && !port.hasEqualFloatingOwners(other) {
 		for _, translation := range port.Translations {
-			m.addEntries(entry.PartitionNetwork, translation.Network, side, 1)
+			m.addEntries(GetFloatingOwnerKind(m.GetFeatureVersion()), translation.Network, side, 1)
 		}
+	}
+	if m.GetFeatureVersion() >= FeatureVersion5 && port.NeedsPublicAddresses() {
+		m.addEntries(entry.PartitionPublicAddresses, port.Network, side, 0)
 	}
 	if other == nil {
 		return
 	}
-	if port.IsInProvider != other.IsInProvider || port.IsInProvider && (port.Hypervisor == 0) != (other.Hypervisor == 0) {
-		m.addEntries(entry.PartitionNetwork, port.Network, side, len(port.IPs))
+	if !m.hasPublicAddresses(port) && (port.IsInProvider != other.IsInProvider || port.IsInProvider && (port.Hypervisor == 0) != (other.Hypervisor == 0)) {
+		m.addEntries(entry.PartitionNetwork, port.Network, side, len(port.IPs)+len(port.Pairs))
 	}
 	for _, group := range port.Groups {
-		if port.IsInProvider != other.IsInProvider {
-			m.addEntries(entry.PartitionSources, group.Number, side, port.countMembers())
-			m.addEntries(entry.PartitionDestinations, group.Number, side, port.countMembers())
+		if count := m.countMemberEntries(port); port.IsInProvider != other.IsInProvider || count > 1 && port.Network != other.Network {
+			m.addEntries(entry.PartitionSources, group.Number, side, count*port.countMembers())
+			m.addEntries(entry.PartitionDestinations, group.Number, side, count*port.countMembers())
 		}
 	}
 }

@@ -68,9 +68,26 @@ func TestOpenFlowEncodingOfReleasedFlowsIsUnchanged(t *testing.T) {
 	requireGoldenFile(t, "openflow-4.golden", []string{fmt.Sprintf("sha256=%x", sha256.Sum256([]byte(strings.Join(lines, "\n"))))})
 }
 
-func TestPackedFlagsChangeNoEntryAndOnlyTheFlowsThatUseThem(t *testing.T) {
-	before, after := computeGoldenView(t, intent.FeatureVersion4), computeGoldenView(t, intent.FeatureVersion5)
-	require.Empty(t, subtractSet(before, after))
+func TestRaiseTo5ChangesOnlyEntriesOfProviderNetworks(t *testing.T) {
+	before := computeGoldenView(t, intent.FeatureVersion4)
+	isProvider := map[uint32]bool{}
+	for _, record := range before {
+		if record.Kind() == entry.KindProvider {
+			isProvider[record.Partition.Number()] = true
+		}
+	}
+	for _, removed := range subtractSet(before, computeGoldenView(t, intent.FeatureVersion5)) {
+		switch removed.Partition.Kind() {
+		case entry.PartitionNetwork, entry.PartitionServices:
+			require.True(t, isProvider[removed.Partition.Number()], "%+v", removed)
+		default:
+			require.True(t, removed.Kind() == entry.KindMember && removed.Member().IsInProvider, "%+v", removed)
+		}
+	}
+}
+
+func TestPackedFlagsChangeOnlyTheFlowsThatUseThem(t *testing.T) {
+	before := computeGoldenView(t, intent.FeatureVersion4)
 	unpacked := pipeline.New().Compile(slices.Values(before))
 	packed := pipeline.New().Compile(slices.Values(append(before, entry.Record{Entry: entry.OptionPackedFlags.Encode()})))
 	usesFreedRegister := regexp.MustCompile(`(?i)reg1[2-5]`)

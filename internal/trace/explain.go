@@ -77,7 +77,10 @@ func (e *Explainer) describeRecord(record entry.Record) string {
 		return fmt.Sprintf("%s: %s is on the hypervisor with tunnel IP %s", network(number), location.MAC, location.TunnelIP)
 	case entry.KindNeighbor:
 		neighbor := record.Neighbor()
-		if neighbor.Role == entry.RoleFloating {
+		if address, isLocal := neighbor.AsLocalAddress(); isLocal {
+			number = address.Network
+		}
+		if neighbor.Role == entry.RoleFloating && neighbor.MAC == 0 {
 			return fmt.Sprintf("%s: %s is a floating IP", network(number), neighbor.IP)
 		}
 		return fmt.Sprintf("%s: %s is at %s", network(number), neighbor.IP, neighbor.MAC)

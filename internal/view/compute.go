@@ -52,6 +52,9 @@ func (v *Computer) ComputePartitions(hypervisor string) [][]entry.Record {
 	for _, port := range snapshot.ListLocalPorts(registered.GetMetadata().Number) {
 		c.selectRoutingDomain(port.Network)
 		c.selectPartition(entry.PartitionServices, port.Network)
+		if c.omitsPublicAddresses() && port.NeedsPublicAddresses() {
+			c.selectPartition(entry.PartitionPublicAddresses, port.Network)
+		}
 		for _, translation := range port.Translations {
 			c.selectPartition(entry.PartitionServices, translation.Network)
 		}
@@ -166,7 +169,7 @@ func (c *computation) addContributors(contributors contributorSet, partition ent
 		addReferrers(intent.KindHypervisor, intent.KindPort)
 	case entry.PartitionServices:
 		addOwner(intent.KindNetwork)
-	case entry.PartitionNetwork:
+	case entry.PartitionNetwork, entry.PartitionPublicAddresses:
 		addOwner(intent.KindNetwork)
 		addReferrers(intent.KindNetwork, intent.KindPort, intent.KindRouter)
 		for id := range c.snapshot.ScanReferrers(intent.KindNetwork, number, intent.KindFloatingIP) {

@@ -250,8 +250,12 @@ func (c *derivation) computeOwner(port *intent.Port) entry.Owner {
 
 func (c *derivation) addPort(port *intent.Port) {
 	network, owner := entry.NewPartitionID(entry.PartitionNetwork, port.Network), c.computeOwner(port)
-	for _, ip := range port.IPs {
-		c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: c.getForeignTenant(port), Role: getNeighborRole(port)}.Encode())
+	if c.hasPublicAddresses(port) {
+		c.addPublicAddresses(port, owner)
+	} else {
+		for _, ip := range port.IPs {
+			c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: c.getForeignTenant(port), Role: getNeighborRole(port)}.Encode())
+		}
 	}
 	for _, translation := range port.Translations {
 		c.addFloatingOwner(translation, port)
@@ -263,7 +267,7 @@ func (c *derivation) addPort(port *intent.Port) {
 	memberIPs := port.ListMemberIPs()
 	for _, group := range port.Groups {
 		for _, ip := range memberIPs {
-			c.addToRemoteGroup(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasVersion4Flows: c.hasVersion4Flows(), IsInProvider: port.IsInProvider}.Encode())
+			c.addMember(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasVersion4Flows: c.hasVersion4Flows(), IsInProvider: port.IsInProvider}, port)
 		}
 	}
 	for binding := range port.ScanBindings {
@@ -276,8 +280,11 @@ func (c *derivation) addPort(port *intent.Port) {
 		for _, translation := range port.Translations {
 			c.addDependency(local, entry.NewPartitionID(entry.PartitionServices, translation.Network))
 		}
+		if c.omitsPublicAddresses() && port.NeedsPublicAddresses() {
+			c.addDependency(local, entry.NewPartitionID(entry.PartitionPublicAddresses, port.Network))
+		}
 	}
-	if port.Hypervisor != 0 {
+	if port.Hypervisor != 0 && !c.hasPublicAddresses(port) {
 		c.addEntry(network, entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}.Encode())
 	}
 }

@@ -30,13 +30,6 @@ func getNeighborRole(port *intent.Port) entry.NeighborRole {
 	return entry.RoleDefault
 }
 
-// addFloatingOwner adds what the hypervisors of a provider network's ports know of a floating IP of port.
-func (c *derivation) addFloatingOwner(translation intent.Translation, port *intent.Port) {
-	if c.hasVersion4Flows() {
-		c.addEntry(entry.NewPartitionID(entry.PartitionNetwork, translation.Network), entry.Neighbor{IP: translation.IP, Owner: c.computeOwner(port), Role: entry.RoleFloating}.Encode())
-	}
-}
-
 func (c *derivation) addNetwork(network *intent.Network) {
 	attachment := entry.NewPartitionID(entry.PartitionAttachment, network.Number)
 	c.addDependency(attachment, entry.NewPartitionID(entry.PartitionNetwork, network.Number))
@@ -65,7 +58,7 @@ func (c *derivation) addServiceEntries(network *intent.Network) {
 		}.Encode())
 	}
 	for _, cidr := range network.CIDRs {
-		c.addEntry(partition, entry.GuestRoute{Destination: cidr, IsProvider: isProvider}.Encode())
+		c.addEntry(partition, entry.GuestRoute{Destination: cidr, IsProvider: isProvider, IsLink: isProvider && c.omitsPublicAddresses()}.Encode())
 	}
 	if len(network.Subnets) > 0 {
 		c.addSubnetEntries(partition, network)
@@ -113,7 +106,7 @@ func (c *derivation) addSubnetEntries(partition entry.PartitionID, network *inte
 func (c *derivation) addExtendedEntries(port *intent.Port) {
 	network := entry.NewPartitionID(entry.PartitionNetwork, port.Network)
 	for index, prefix := range port.ListVirtualPrefixes() {
-		c.addEntry(network, entry.VirtualPrefix{Prefix: prefix}.Encode())
+		c.addEntry(network, entry.VirtualPrefix{Prefix: prefix, IsInProvider: port.IsInProvider && c.omitsPublicAddresses()}.Encode())
 		c.addEntry(network, entry.AddressCandidate{MAC: port.MAC, Index: uint8(index), Prefix: prefix, IsInProvider: port.IsInProvider}.Encode())
 	}
 	if port.Target.Hypervisor == 0 {

@@ -55,6 +55,7 @@ var kindGroups = [...][]entry.PartitionKind{
 	{entry.PartitionLocalPorts},
 	{entry.PartitionTunnelPeers},
 	{entry.PartitionServices}, // Only some networks have it.
+	{entry.PartitionPublicAddresses},
 }
 
 // kindGroupPositions is the inverse of kindGroups.

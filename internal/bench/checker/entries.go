@@ -109,7 +109,7 @@ func emitServiceEntries(network *intent.Network, featureVersion uint32, emit fun
 		PhysicalNetwork: entry.HashPhysicalNetwork(network.Provider.PhysicalNetwork), VLAN: network.Provider.VLAN, HasVersion4Flows: featureVersion >= intent.FeatureVersion4,
 	}.Encode())
 	for _, cidr := range network.CIDRs {
-		emit(entry.GuestRoute{Destination: cidr, IsProvider: true}.Encode())
+		emit(entry.GuestRoute{Destination: cidr, IsProvider: true, IsLink: featureVersion >= intent.FeatureVersion5}.Encode())
 	}
 	for subnet, dhcp := range options {
 		routes := slices.Clone(dhcp.Routes)
@@ -175,10 +175,23 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 	if hasVersion4Flows && port.NetworkTenant != 0 && port.NetworkTenant != port.Tenant {
 		foreignTenant = port.Tenant
 	}
+	isScoped := port.IsInProvider && featureVersion >= intent.FeatureVersion5
+	isPublic := isScoped && foreignTenant != 0
+	var owner entry.Owner
+	if featureVersion >= intent.FeatureVersion2 {
+		owner = entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant)
+	}
 	switch id.Kind() {
+	case entry.PartitionPublicAddresses:
+		emitFloatingOwners(port, id.Number(), featureVersion >= intent.FeatureVersion5, emit)
+		for _, ip := range port.IPs {
+			if isPublic {
+				emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, Role: entry.RoleFloating}.Encode())
+			}
+		}
 	case entry.PartitionNetwork:
-		if id.Number() != port.Network {
-			emitFloatingOwners(port, id.Number(), hasVersion4Flows, emit)
+		if id.Number() != port.Network || isPublic {
+			emitFloatingOwners(port, id.Number(), featureVersion == intent.FeatureVersion4, emit)
 			return
 		}
 		role := entry.RoleDefault
@@ -187,10 +200,6 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		}
 		if port.Hypervisor != 0 {
 			emit(entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}.Encode())
-		}
-		var owner entry.Owner
-		if featureVersion >= intent.FeatureVersion2 {
-			owner = entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant)
 		}
 		for _, ip := range port.IPs {
 			emit(entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: foreignTenant, Role: role}.Encode())
@@ -207,7 +216,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		}
 		for _, pair := range port.Pairs {
 			if pair.Prefix.Length != 32 || !slices.Contains(port.IPs, pair.Prefix.IP) {
-				emit(entry.VirtualPrefix{Prefix: pair.Prefix}.Encode())
+				emit(entry.VirtualPrefix{Prefix: pair.Prefix, IsInProvider: isScoped}.Encode())
 			}
 		}
 	case entry.PartitionLocalPorts:
@@ -233,6 +242,9 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 				source.AliasNetwork = port.Network
 			}
 			emit(source.Encode())
+			if isPublic {
+				emit(entry.LocalAddress{Network: port.Network, IP: ip, MAC: port.MAC, Owner: owner}.Encode())
+			}
 		}
 		for _, group := range port.Groups {
 			var lowerCount uint8
@@ -248,21 +260,29 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 			if group.Number != id.Number() {
 				continue
 			}
+			emitMember := func(ip entry.IP) {
+				member := entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasVersion4Flows: hasVersion4Flows, IsInProvider: port.IsInProvider, IsScoped: isScoped}
+				emit(member.Encode())
+				if isScoped {
+					member.Network = port.Network
+					emit(member.Encode())
+				}
+			}
 			for _, ip := range port.IPs {
-				emit(entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasVersion4Flows: hasVersion4Flows, IsInProvider: port.IsInProvider}.Encode())
+				emitMember(ip)
 			}
 			for _, pair := range port.Pairs {
 				if pair.Prefix.Length == 32 {
-					emit(entry.Member{IP: pair.Prefix.IP, Tenant: port.Tenant, GroupIndex: group.Index, HasVersion4Flows: hasVersion4Flows, IsInProvider: port.IsInProvider}.Encode())
+					emitMember(pair.Prefix.IP)
 				}
 			}
 		}
 	}
 }
 
-func emitFloatingOwners(port *intent.Port, network uint32, hasVersion4Flows bool, emit func(entry.Entry)) {
+func emitFloatingOwners(port *intent.Port, network uint32, isInPartition bool, emit func(entry.Entry)) {
 	for _, translation := range port.Translations {
-		if hasVersion4Flows && translation.Network == network {
+		if isInPartition && translation.Network == network {
 			emit(entry.Neighbor{IP: translation.IP, Owner: entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant), Role: entry.RoleFloating}.Encode())
 		}
 	}

@@ -217,9 +217,9 @@ func (t *tracer) sendPacket(sender *holdfastv1.Port, packet trace.Packet) (resul
 	}
 	result = path.GetLast()
 	if result.Verdict == trace.External {
-		// The physical network switches the frame to the other hypervisor that has its destination MAC.
+		// The physical network switches the frame to the other hypervisor that has its destination MAC, and floods an ARP request.
 		target := findPort(t.expected.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
-			return t.expected.getNetworkMAC(port) == result.Packet.DestinationMAC
+			return t.expected.getNetworkMAC(port) == result.Packet.DestinationMAC || result.Packet.EthType == flow.EthTypeARP && hasIP(port, result.Packet.DestinationIP)
 		})
 		hypervisor = target.GetHypervisor()
 		if hypervisor != "" && hypervisor != sender.Hypervisor {

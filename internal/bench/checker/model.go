@@ -114,9 +114,13 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 		}
 	case *intent.Port:
 		touch(entry.PartitionNetwork, resource.Network)
+		if resource.IsInProvider {
+			touch(entry.PartitionPublicAddresses, resource.Network)
+		}
 		for index, translation := range resource.Translations {
 			if !slices.ContainsFunc(resource.Translations[:index], func(other intent.Translation) bool { return other.Network == translation.Network }) {
 				touch(entry.PartitionNetwork, translation.Network)
+				touch(entry.PartitionPublicAddresses, translation.Network)
 			}
 		}
 		for _, group := range resource.Groups {
@@ -167,6 +171,9 @@ func (m *tenantModel) collectNeededPartitions(hypervisor uint32, needed map[*par
 		port := resource.(*intent.Port)
 		for _, translation := range port.Translations {
 			require(entry.PartitionServices, translation.Network)
+		}
+		if port.IsInProvider && (port.IsSecurityDisabled || len(port.Pairs) > 0) {
+			require(entry.PartitionPublicAddresses, port.Network) // It is empty before feature version 5.
 		}
 		if services := m.partitions[entry.NewPartitionID(entry.PartitionServices, port.Network)]; services != nil {
 			needed[services] = true

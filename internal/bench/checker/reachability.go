@@ -202,7 +202,7 @@ func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, rem
 		case rule.RemoteGroup != "":
 			return !r.isOfOtherTenant(port, remote) && slices.ContainsFunc(r.portsByTenant[r.getTenant(port)], func(member *holdfastv1.Port) bool {
 				return slices.Contains(member.SecurityGroups, rule.RemoteGroup) && (hasIP(member, remote) || hasPair(member, remote, 32)) &&
-					(r.networks[member.Network].GetProvider() != nil || !isPhysical && !r.isOutside(port, remote))
+					(r.isProviderMember(port, member, remote) || !isPhysical && !r.isOutside(port, remote))
 			})
 		}
 		return rule.RemoteCidr == "" || parsePrefix(rule.RemoteCidr).Contains(remote.Addr())
@@ -217,7 +217,7 @@ func (r *reachability) resolveAddress(sender *holdfastv1.Port, target entry.IP) 
 		}
 	}
 	owner := findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool { return hasIP(port, target) })
-	if owner == nil || owner == sender {
+	if owner == nil || owner == sender || owner.Hypervisor == "" && r.hasPublicAddresses(owner) {
 		return 0
 	}
 	return r.getNetworkMAC(owner)

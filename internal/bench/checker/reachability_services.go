@@ -80,6 +80,19 @@ func (r *reachability) isForeign(port *holdfastv1.Port) bool {
 	return r.hasVersion4Flows() && r.getTenant(port) != r.networks[port.Network].GetTenant()
 }
 
+// hasPublicAddresses reports whether only the hypervisors of port answer for its addresses.
+func (r *reachability) hasPublicAddresses(port *holdfastv1.Port) bool {
+	return r.featureVersion >= intent.FeatureVersion5 && r.isForeign(port) && r.networks[port.Network].GetProvider() != nil
+}
+
+// isProviderMember reports whether, for the rules of port, a physical network can lead to the address ip of member.
+func (r *reachability) isProviderMember(port, member *holdfastv1.Port, ip entry.IP) bool {
+	network := r.networks[port.Network]
+	isOnLink := r.featureVersion >= intent.FeatureVersion5 && network.GetProvider() != nil &&
+		slices.ContainsFunc(network.GetCidrs(), func(cidr string) bool { return parsePrefix(cidr).Contains(ip.Addr()) })
+	return r.networks[member.Network].GetProvider() != nil && (!isOnLink || member.Network == port.Network)
+}
+
 // getNetworkMAC returns the MAC to which others send the packets for port.
 func (r *reachability) getNetworkMAC(port *holdfastv1.Port) entry.MAC {
 	switch {

@@ -212,6 +212,9 @@ func (h *hop) addResource(kind intent.Kind, id string) {
 func (h *hop) addOwners(record entry.Record) {
 	switch number := record.Partition.Number(); record.Kind() {
 	case entry.KindNeighbor:
+		if address, isLocal := record.Neighbor().AsLocalAddress(); isLocal {
+			number = address.Network
+		}
 		h.addResource(h.snapshot.GetIPOwner(number, record.Neighbor().IP))
 	case entry.KindMACLocation:
 		h.addResource(h.snapshot.GetMACOwner(number, record.MACLocation().MAC))

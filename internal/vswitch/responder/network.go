@@ -13,8 +13,9 @@ type networkView struct {
 	// assigned has the addresses of the ports and the router.
 	assigned  map[entry.IP]entry.Neighbor
 	routerIPs []entry.IP
-	// floatingIPs has those of all hypervisors, from feature version 4.
-	floatingIPs map[entry.IP]bool
+	// publicMACs has the floating IPs, from feature version 4, and the foreign ports' IPs, from version 5.
+	// From then on it has those of other hypervisors only if a local port has pairs.
+	publicMACs map[entry.IP]entry.MAC
 	// locations has the tunnel IPs of the bound ports, and targets those of their migration targets.
 	locations, targets map[entry.MAC]entry.IP
 	// candidates is sorted by compareCandidates, and prefixes has its prefixes by MAC.
@@ -31,11 +32,18 @@ func (r *Responder) readNetworkView(network uint32) *networkView {
 	return readCached(r, entry.NewPartitionID(entry.PartitionNetwork, network), func() *networkView {
 		n := &networkView{
 			assigned: map[entry.IP]entry.Neighbor{}, locations: map[entry.MAC]entry.IP{}, targets: map[entry.MAC]entry.IP{}, prefixes: map[entry.MAC][]entry.Prefix{},
-			floatingIPs: map[entry.IP]bool{},
+			publicMACs: map[entry.IP]entry.MAC{},
 		}
 		// The index is built afterwards, because a read delays changes of the view.
 		var entries []entry.Entry
-		r.readPartition(entry.PartitionNetwork, network, func(record entry.Record) { entries = append(entries, record.Entry) })
+		for _, kind := range []entry.PartitionKind{entry.PartitionNetwork, entry.PartitionPublicAddresses} {
+			r.readPartition(kind, network, func(record entry.Record) { entries = append(entries, record.Entry) })
+		}
+		r.readLocalAddresses(func(address entry.LocalAddress) {
+			if address.Network == network {
+				n.publicMACs[address.IP] = address.MAC
+			}
+		})
 		for _, current := range entries {
 			n.addEntry(current)
 		}
@@ -48,12 +56,20 @@ func (r *Responder) readNetworkView(network uint32) *networkView {
 	})
 }
 
+func (r *Responder) readLocalAddresses(visit func(entry.LocalAddress)) {
+	r.cache.reader(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionLocalPorts }, func(record entry.Record) {
+		if address, isLocal := record.Neighbor().AsLocalAddress(); isLocal && record.Kind() == entry.KindNeighbor {
+			visit(address)
+		}
+	})
+}
+
 func (n *networkView) addEntry(added entry.Entry) {
 	switch added.Kind() {
 	case entry.KindNeighbor:
 		neighbor := added.Neighbor()
 		if neighbor.Role == entry.RoleFloating {
-			n.floatingIPs[neighbor.IP] = true
+			n.publicMACs[neighbor.IP] = cmp.Or(neighbor.MAC, entry.GetFloatingMAC(neighbor.IP))
 			return
 		}
 		n.assigned[neighbor.IP] = neighbor
@@ -83,8 +99,8 @@ func (n *networkView) findRouter(ip entry.IP) (router entry.Neighbor) {
 
 // getFixedHolder returns the MAC of the router, the floating IP or the bound port that has ip, or 0. No announcement takes ip from those.
 func (n *networkView) getFixedHolder(ip entry.IP) entry.MAC {
-	if n.floatingIPs[ip] {
-		return entry.GetFloatingMAC(ip)
+	if mac, isPublic := n.publicMACs[ip]; isPublic {
+		return mac
 	}
 	if neighbor := n.assigned[ip]; neighbor.Owner == 0 || n.locations[neighbor.MAC] != 0 {
 		return neighbor.MAC

@@ -25,9 +25,9 @@ func (r *Responder) learnFromProvider(packet *Packet) (err error) {
 	// A reply for a virtual IP is not the guest's, but from a learned flow of another switch, which may be outdated.
 	// It counts only while no holder is known, because the holder's agent may be down.
 	isSwitchReply := r.learned[key.Network][key] != nil && decodeLayer[*layers.ARP](packet.Frame).Operation == layers.ARPReply && network.isCandidate(sender.IP, sender.MAC)
-	// No write of this switch announces another hypervisor's floating IP to the guests.
-	isFloating := network.floatingIPs[sender.IP] && sender.MAC == entry.GetFloatingMAC(sender.IP)
-	if network.getFixedHolder(sender.IP) != 0 && !isFloating || isSwitchReply || !local.mayBeHolder(network, sender) {
+	// No write of this switch announces another hypervisor's public address to the guests.
+	isPublic := sender.MAC != 0 && network.publicMACs[sender.IP] == sender.MAC
+	if network.getFixedHolder(sender.IP) != 0 && !isPublic || isSwitchReply || !local.mayBeHolder(network, sender) {
 		return nil
 	}
 	if isNeeded {

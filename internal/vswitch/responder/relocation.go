@@ -165,6 +165,9 @@ func (r *Relocation) readResidents(local *localView) (residents map[portIdentity
 			routers[record.RouterInterface().Network] = record.Partition
 		}
 	})
+	r.responder.readLocalAddresses(func(address entry.LocalAddress) {
+		owners[portIdentity{Network: address.Network, MAC: address.MAC}] = address.Owner
+	})
 	contacts := map[entry.PartitionID][]entry.IP{}
 	r.responder.cache.reader(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionNetwork }, func(record entry.Record) {
 		switch record.Kind() {
