@@ -94,6 +94,9 @@ func getAddresses(resource *holdfastv1.Resource) (addresses []networkAddress) {
 	for _, attachment := range resource.GetRouter().GetInterfaces() {
 		addresses = append(addresses, networkAddress{attachment.Network, normalizeMAC(attachment.Mac)}, networkAddress{attachment.Network, attachment.Ip})
 	}
+	for _, ip := range resource.GetRouter().GetGateway().GetIps() {
+		addresses = append(addresses, networkAddress{resource.GetRouter().Gateway.Network, ip})
+	}
 	return addresses
 }
 

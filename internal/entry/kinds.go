@@ -62,9 +62,14 @@ const (
 	KindSubnetDNSServer  Kind = 0x13
 	KindSubnetRoute      Kind = 0x14
 	KindNetworkMTU       Kind = 0x15
+	KindGateway          Kind = 0x16
+	KindGatewayCandidate Kind = 0x17
+	KindGatewayRoute     Kind = 0x18
+	KindLocalGateway     Kind = 0x19
+	KindGatewayZone      Kind = 0x1a
 
 	firstEscapedKind Kind = 0x10
-	escapedKindLimit Kind = 0x16
+	escapedKindLimit Kind = 0x1b
 )
 
 // The wide kinds are escaped too. Their keys include an IPv6 address, and from firstWideValueKind on so do their values.

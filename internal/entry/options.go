@@ -24,6 +24,8 @@ const (
 	OptionUnfilteredPortsTracked PipelineOptions = 1 << 18
 	// OptionPeerOwnersCarried names the sender's owner in each packet to a floating IP.
 	OptionPeerOwnersCarried PipelineOptions = 1 << 19
+	// OptionGateways adds the static flows of routers' gateways.
+	OptionGateways PipelineOptions = 1 << 24
 	// OptionPublicAddressesOmitted replaces the flows of a provider network's remote floating IPs and foreign ports. It requires OptionPeerOwnersCarried.
 	OptionPublicAddressesOmitted PipelineOptions = 1 << 48
 )
@@ -34,6 +36,7 @@ const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOver
 	OptionPublicAddressesOmitted |
 	OptionOtherDHCPForwarded |
 	OptionUnfilteredPortsTracked |
+	OptionGateways |
 	OptionPeerOwnersCarried
 
 // Encode returns the entry.

@@ -25,6 +25,8 @@ var codeConntrack = declareAction(niciraAction+35, func(e *encodedAction) Action
 	switch {
 	case table == noRecirculation:
 		return Commit{zone}
+	case niciraAction+actionCode(wire.Uint16(e[32:])) == codeNAT && e[11]&conntrackCommit == 0:
+		return TrackTranslated{zone, table}
 	case niciraAction+actionCode(wire.Uint16(e[32:])) == codeNAT:
 		translate := Translate{zone, FieldSourceIP, entry.IP(wire.Uint32(e[40:])), table}
 		if wire.Uint16(e[36:]) == natDestination {
@@ -145,6 +147,22 @@ func (a Translate) appendWire(buffer []byte) []byte {
 	buffer = wire.AppendUint16(wire.AppendUint16(append(codeNAT.appendHeader(buffer), 0, 0), flags), natHasIPv4)
 	wire.PutUint16(buffer[start+2:], natLength)
 	return wire.AppendUint32(buffer, uint32(a.IP))
+}
+
+// TrackTranslated is Track, and also applies the NAT of the packet's connection.
+type TrackTranslated Track
+
+func (a TrackTranslated) appendText(text []byte) []byte {
+	return fmt.Appendf(text, "ct(table=%d,zone=%s,nat)", a.Table, a.Zone.formatBits(0, zoneWidth))
+}
+
+func (a TrackTranslated) appendWire(buffer []byte) []byte {
+	const natLength = 16
+	buffer = appendConntrack(buffer, 0, a.Zone, a.Table)
+	start := len(buffer)
+	buffer = append(codeNAT.appendHeader(buffer), 0, 0, 0, 0, 0, 0)
+	wire.PutUint16(buffer[start+2:], natLength)
+	return buffer
 }
 
 // Untrack makes the packet lose its connection and its conntrack fields (NXAST_CT_CLEAR).

@@ -40,6 +40,7 @@ type flowList [12]Flow
 // Names formats the resources behind numbers, such as "network web".
 type Names struct {
 	Network func(number uint32) string
+	Router  func(number uint32) string
 	Port    func(slot uint16) string
 }
 
@@ -53,6 +54,7 @@ var features = []*feature{
 	&priorityTagFeature, &dhcpServerIPFeature,
 	&interfaceMarkFeature,
 	&unfilteredTrackingFeature,
+	&gatewayFeature, &localGatewayFeature,
 	&peerOwnerFeature,
 	&publicAddressFeature,
 }

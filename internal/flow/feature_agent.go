@@ -25,6 +25,9 @@ const (
 	requestARPInput
 	// RequestOversized has a routed packet that is longer than the MTU in RegisterMTU.
 	RequestOversized
+	// RequestGatewayMessage has an ARPGatewayMessage, and RequestGatewayARP has ARP for or from the address of a local gateway.
+	RequestGatewayMessage
+	RequestGatewayARP
 )
 
 // These meters are for the packets that come from no local port. Each source has
@@ -36,6 +39,7 @@ const (
 	meterInboundError
 	meterProviderAnnouncement
 	meterOwnAnnouncement
+	meterGatewayMessage
 
 	// SharedMeterCount is the number of those meters.
 	SharedMeterCount = iota
@@ -46,6 +50,7 @@ func (r Request) String() string {
 		"", "answers the DHCP request", "reports the expired TTL to the sender", "resolves the next hop with ARP",
 		"learns from the ARP packet", "learns from the ARP packet", "learns from the ARP packet", "translates the ICMP error", "translates the ICMP error",
 		"answers the ARP request only if it is for the DHCP server", "", "", "fragments the packet, or reports its length to the sender",
+		"elects the holder of a gateway", "answers the ARP request if it holds the gateway",
 	}[r]
 }
 

@@ -223,6 +223,7 @@ const (
 	StateReply
 	StateInvalid
 	StateTracked
+	StateSourceNAT
 )
 
 // Width returns the size of the field in bits.

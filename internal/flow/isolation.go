@@ -185,7 +185,7 @@ func expandIsolation(kind shape, scope, operands, value uint64) (rule Rule, foun
 }
 
 // GetZone returns the conntrack zone that the flow with k assigns to a network
-// and a tenant. The flow's Value changes exactly when these do.
+// and a tenant, or to a gateway's address. The flow's Value changes exactly when these do.
 func (k Key) GetZone() (zone uint16, found bool) {
-	return uint16(k[0]), k.getShape() == shapePortContext
+	return uint16(k[0]), k.getShape() == shapePortContext || k.getShape() == shapeGatewayZone
 }

@@ -39,6 +39,8 @@ func (m Meter) GetLimit() (rate, burst uint32) {
 	switch {
 	case m.ID <= entry.MaxSlot || m.ID > meterBaseBroadcast:
 		return 50, 100
+	case m.ID == meterGatewayMessage:
+		return 5000, 5000
 	case m.ID > meterBaseARP:
 		return 1000, 1000
 	}

@@ -97,6 +97,25 @@ const (
 	shapeCheckedMTU
 	shapeFloatingFragment
 	shapeFragmentMTU
+	shapeGatewayDefault
+	shapeGatewayExit
+	shapeGatewayOutboundMTU
+	shapeGatewayInboundMTU
+	shapeFirstCandidate
+	shapeGatewayRoute
+	shapeGatewayNextHop
+	shapeGatewayRouting
+	shapeGatewayTunnel
+	shapeGatewayOutbound
+	shapeGatewayRoutedOutbound
+	shapeGatewayZone
+	shapeGatewayInput
+	shapeGatewayEntry
+	shapeGatewayEcho
+	shapeGatewayInbound
+	shapeGatewayRoutedInbound
+	shapeGatewayARP
+	shapeGatewayConflict
 	shapeMarkedInput
 	shapeOutputCheck
 	shapeMarkedOutput

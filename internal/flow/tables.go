@@ -53,6 +53,17 @@ const (
 	TableAgent          Table = 80
 )
 
+// The tables of gateways.
+const (
+	TableGatewayExit     Table = 41
+	TableGatewayHolder   Table = 42
+	TableGatewayDispatch Table = 43
+	TableGatewayOutbound Table = 44
+	TableGatewayZone     Table = 49
+	TableGatewayInbound  Table = 58
+	TableGatewayRouting  Table = 59
+)
+
 var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableClassify:       {"classify", "the input port is not bound to a port, or the tunnel packet is not IPv4 or not for this hypervisor's tunnel IP"},
 	TableTunnelSource:   {"tunnel source", "no registered hypervisor has the tunnel packet's source IP"},
@@ -100,6 +111,14 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableFragments:      {"floating IP: fragments", "conntrack could not translate the fragmented datagram"},
 	TablePhysicalSource: {"physical source MAC", "the port sends only from its own MAC"},
 	TableAgent:          {"agent", "the packet is for the agent, but from no local port"},
+
+	TableGatewayExit:     {"gateway: exit", "the packet has entered through the gateway, and no route matches"},
+	TableGatewayHolder:   {"gateway: holder", "the lookup failed"},
+	TableGatewayDispatch: {"gateway: dispatch", "two hypervisors have passed the packet on, and neither holds the gateway"},
+	TableGatewayOutbound: {"gateway: outbound", "the hypervisor is not among the gateway's"},
+	TableGatewayZone:     {"gateway: conntrack zone", "conntrack returned the packet from another zone"},
+	TableGatewayInbound:  {"gateway: inbound", "the hypervisor does not hold the gateway, or the packet is not for its IP"},
+	TableGatewayRouting:  {"gateway: routing", "the packet is no reply to a connection through the gateway, or its source is in a CIDR of the router"},
 }
 
 // Name returns the table's purpose in a few words.

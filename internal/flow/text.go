@@ -103,7 +103,7 @@ func (m Match) appendText(text []byte) []byte {
 	text = append(append(text, declared.matchName...), '=')
 	switch {
 	case m.Field == FieldConntrackState:
-		return m.appendFlags(text, "new", "est", "rel", "rpl", "inv", "trk")
+		return m.appendFlags(text, "new", "est", "rel", "rpl", "inv", "trk", "snat")
 	case m.Field == FieldTCPFlags:
 		return m.appendFlags(text, "fin", "syn", "rst", "psh", "ack")
 	case m.IsExact():

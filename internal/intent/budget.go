@@ -68,6 +68,11 @@ func CheckProposal(request *holdfastv1.ApplyRequest, settings *Settings) (Propos
 	if p.err != nil {
 		return Proposal{}, p.err
 	}
+	for _, source := range request.Operations {
+		if gateway := source.GetPut().GetRouter().GetGateway(); gateway != nil {
+			return Proposal{}, newError(Code_INVALID_ARGUMENT, "gateway", gateway.Network, "is not supported yet")
+		}
+	}
 	if p.requiredFeature.version > settings.GetFeatureVersion() {
 		return Proposal{OperationCount: len(request.Operations), NeedsRaise: true}, nil
 	}
@@ -128,6 +133,7 @@ func (c *tenantChange) getMaxUsage() Usage {
 	return Usage{
 		Resources: max(c.before.Resources, c.after.Resources), Entries: max(c.before.Entries, c.after.Entries),
 		Ports: max(c.before.Ports, c.after.Ports), Migrations: max(c.before.Migrations, c.after.Migrations),
+		GatewayCandidates: max(c.before.GatewayCandidates, c.after.GatewayCandidates),
 	}
 }
 
@@ -147,7 +153,7 @@ func (t *transaction) checkHypervisorEntries() *Error {
 		change := &t.tenantChanges[i]
 		entryCount := change.getMaxLimitedEntries(t.GetFeatureVersion())
 		total += entryCount
-		if change.changesDependencies && change.getMaxUsage().Ports > 0 {
+		if change.changesDependencies && change.getMaxUsage().Ports+change.getMaxUsage().GatewayCandidates > 0 {
 			anyView += entryCount
 		}
 	}
@@ -234,7 +240,7 @@ func (t *transaction) boundViewChanges() (bound int) {
 	for i := range t.tenantChanges {
 		change := &t.tenantChanges[i]
 		usage := change.getMaxUsage()
-		viewCount := min(usage.Ports+usage.Migrations, hypervisorCount)
+		viewCount := min(usage.Ports+usage.Migrations+usage.GatewayCandidates, hypervisorCount)
 		enteredViewCount := min(change.movedPorts, viewCount)
 		if change.changesDependencies {
 			enteredViewCount = viewCount

@@ -30,6 +30,9 @@ func (f *Footprint) hasResource(form Resource) bool {
 	_, hasName := f.names[resourceName{form.GetKind(), form.GetMetadata().ID}]
 	_, hasTenant := f.tenants[form.GetMetadata().Tenant]
 	_, hasHostTenant := f.tenants[getHostTenant(form)]
+	if gateway := getGateway(form); gateway != nil {
+		_, hasHostTenant = f.tenants[gateway.NetworkTenant]
+	}
 	return hasName || hasTenant || hasHostTenant
 }
 

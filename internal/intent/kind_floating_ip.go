@@ -106,16 +106,21 @@ func (f *FloatingIP) addToIndexes(t *transaction, current *operation) *Error {
 	if network.Provider == nil {
 		return newConflict("network", network.ID, "is not a provider network")
 	}
-	path, mac := field{name: "ip"}, entry.GetFloatingMAC(f.IP)
-	if err := t.claimIP(path, network, entry.Neighbor{IP: f.IP, MAC: mac}); err != nil {
-		return err
-	}
-	if err := t.claimMAC(path, f.IP.String, network, entry.MACLocation{MAC: mac}, f); err != nil {
-		return err
-	}
 	t.putKey(tableNetworkFloatingIPs, newNameKey(f.Network, f.ID), nil)
-	cidr, _ := network.findCIDR(f.IP)
-	return cmp.Or(checkHostIP(path, f.IP, cidr), network.checkNextHop(path, f.IP.Addr()))
+	return t.claimPublicIP(field{name: "ip"}, network, f.IP, f)
+}
+
+// claimPublicIP assigns ip and its entry.GetFloatingMAC to owner, a floating IP or a router.
+func (t *transaction) claimPublicIP(path field, network *Network, ip entry.IP, owner Resource) *Error {
+	mac := entry.GetFloatingMAC(ip)
+	if err := t.claimIP(path, network, entry.Neighbor{IP: ip, MAC: mac}); err != nil {
+		return err
+	}
+	if err := t.claimMAC(path, ip.String, network, entry.MACLocation{MAC: mac}, owner); err != nil {
+		return err
+	}
+	cidr, _ := network.findCIDR(ip)
+	return cmp.Or(checkHostIP(path, ip, cidr), network.checkNextHop(path, ip.Addr()))
 }
 
 // copyTranslations checks a port against its floating IPs of the end state, and stores those in it.

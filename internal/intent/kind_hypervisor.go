@@ -17,7 +17,7 @@ var hypervisorKind = descriptor{
 	parse: func(p *parser, put *holdfastv1.Resource) Resource {
 		return &Hypervisor{TunnelIP: p.parseIP(field{name: "tunnel_ip"}, put.GetHypervisor().TunnelIp)}
 	},
-	hooks: hooks{phaseAfterTargets: (*transaction).refreshHypervisorPorts},
+	hooks: hooks{phaseAfterTargets: (*transaction).refreshHypervisorReferrers},
 }
 
 // Hypervisor is the resolved form of a hypervisor.
@@ -54,11 +54,14 @@ func (h *Hypervisor) listIndexKeys(keys *keyList, _ Resource, _ retainedKeys) {
 	keys.add(tableTunnels, newScopeKey(uint32(h.TunnelIP)))
 }
 
-func (t *transaction) refreshHypervisorPorts(current *operation) *Error {
+func (t *transaction) refreshHypervisorReferrers(current *operation) *Error {
 	old, _ := current.Old.(*Hypervisor)
 	hypervisor, _ := current.New.(*Hypervisor)
 	if old == nil || hypervisor == nil || hypervisor.TunnelIP == old.TunnelIP {
 		return nil
+	}
+	if err := t.refreshReferrers(hypervisor, KindRouter, "tunnel_ip", hypervisor.TunnelIP.String()); err != nil {
+		return err
 	}
 	return t.refreshReferrers(hypervisor, KindPort, "tunnel_ip", hypervisor.TunnelIP.String())
 }

@@ -187,6 +187,9 @@ func (t *transaction) refreshNetworkReferrers(current *operation) *Error {
 			return err
 		}
 	}
+	if err := t.refreshGatewayMTUs(network, old); err != nil {
+		return err
+	}
 	return t.refreshAfterTenantChange(current)
 }
 

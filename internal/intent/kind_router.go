@@ -12,7 +12,11 @@ import (
 var routerKind = descriptor{
 	kind: KindRouter, name: "router", featureVersion: FeatureVersion1,
 	table: tableRouters, numberTable: tableRouterNumbers, tenancy: tenancyStated, hasVersionedEntries: true,
-	references:  []referenceIndex{{KindNetwork, tableAttachments, func(_, value []byte) string { return string(value) }}},
+	references: []referenceIndex{
+		{KindNetwork, tableAttachments, func(_, value []byte) string { return string(value) }},
+		{KindNetwork, tableNetworkGateways, getIDFromKey},
+		{KindHypervisor, tableHypervisorGateways, getIDFromKey},
+	},
 	newResource: func() Resource { return &Router{} },
 	readHeader: func(put *holdfastv1.Resource) (putHeader, bool) {
 		source := put.GetRouter()
@@ -23,19 +27,13 @@ var routerKind = descriptor{
 		for _, attachment := range put.GetRouter().Interfaces {
 			buffer = append(buffer, newReference(KindNetwork, attachment.GetNetwork()))
 		}
-		return buffer
+		return appendGatewayReferences(buffer, put.GetRouter().Gateway)
 	},
-	scanFilterTargets: func(resource Resource, yield func(Kind, uint32) bool) {
-		for _, attachment := range resource.(*Router).Interfaces {
-			if !yield(KindNetwork, attachment.Network) {
-				return
-			}
-		}
-	},
+	scanFilterTargets: scanRouterTargets,
 	findRetainedKeys: func(old, replacement Resource) retainedKeys {
 		return retainedKeys{addresses: slices.Equal(old.(*Router).Interfaces, replacement.(*Router).Interfaces)}
 	},
-	hooks: hooks{phaseEndState: (*transaction).checkRouterTargets},
+	hooks: hooks{phaseBeforePuts: (*transaction).retainGatewaySlots, phaseEndState: (*transaction).checkRouterTargets},
 }
 
 // Router is the resolved form of a router.
@@ -44,9 +42,25 @@ type Router struct {
 	Interfaces []Interface
 	// ConnectedRoutes has the CIDRs of the attached networks, sorted by address.
 	ConnectedRoutes []entry.Route
-	StaticRoutes    []entry.Route
+	// StaticRoutes includes those whose Network is that of Gateway.
+	StaticRoutes []entry.Route
 	// IPv6, of FeatureVersion5, is nil without an IPv6 interface or route.
 	IPv6 *RouterIPv6
+	// Gateway may be nil.
+	Gateway *Gateway
+}
+
+func scanRouterTargets(resource Resource, yield func(Kind, uint32) bool) {
+	router := resource.(*Router)
+	for _, attachment := range router.Interfaces {
+		if !yield(KindNetwork, attachment.Network) {
+			return
+		}
+	}
+	proceeds := router.Gateway != nil && yield(KindNetwork, router.Gateway.Network)
+	for i := 0; proceeds && i < len(router.Gateway.Candidates); i++ {
+		proceeds = yield(KindHypervisor, router.Gateway.Candidates[i].Hypervisor)
+	}
 }
 
 // Interface is a router's address in a network. Those of one network have the same MAC.
@@ -72,8 +86,11 @@ func (r *Router) visitFields(v fieldVisitor) {
 	}
 	v.visitRoutes(&r.ConnectedRoutes, true)
 	v.visitRoutes(&r.StaticRoutes, false)
-	if hasExtension(v, &r.IPv6, r.IPv6 != nil) {
+	if hasExtension(v, &r.IPv6, r.IPv6 != nil || r.Gateway != nil) {
 		r.visitIPv6(v)
+	}
+	if hasExtension(v, &r.Gateway, r.Gateway != nil) && visitPresence(v, &r.Gateway) {
+		r.Gateway.visitFields(v)
 	}
 }
 
@@ -95,6 +112,7 @@ func (p *parser) parseRouter(source *holdfastv1.Router) *Router {
 		router.enableIPv6()
 	}
 	router.StaticRoutes = p.parseRoutes(source.Routes, router)
+	router.Gateway = p.parseGateway(source.Gateway)
 	return router
 }
 
@@ -139,7 +157,7 @@ func (p *parser) parseRoutes(sources []*holdfastv1.Route, router *Router) []entr
 }
 
 func (r *Router) export(s *Snapshot) *holdfastv1.Resource {
-	router := &holdfastv1.Router{Id: r.ID, Tenant: s.GetTenantName(r.Tenant), Labels: r.Labels.toMap()}
+	router := &holdfastv1.Router{Id: r.ID, Tenant: s.GetTenantName(r.Tenant), Gateway: r.Gateway.export(s), Labels: r.Labels.toMap()}
 	for _, attachment := range r.Interfaces {
 		router.Interfaces = append(router.Interfaces, &holdfastv1.RouterInterface{
 			Network: s.GetID(KindNetwork, attachment.Network),
@@ -159,18 +177,24 @@ func (r *Router) copyTargetValues(references []reference) {
 	for i := range r.Interfaces {
 		r.Interfaces[i].Network = references[i].getNumber()
 	}
+	if r.Gateway != nil {
+		r.Gateway.copyTargetValues(references[len(r.Interfaces):])
+	}
 }
 
 func (r *Router) countEntries() int {
-	return 5*len(r.Interfaces) + 2*len(r.ConnectedRoutes) + len(r.StaticRoutes) + r.GetIPv6().countEntries()
+	return 5*len(r.Interfaces) + 2*len(r.ConnectedRoutes) + len(r.StaticRoutes) + r.GetIPv6().countEntries() + r.Gateway.countEntries()
 }
 
 func (r *Router) changesDependencies(other Resource) bool {
 	router, isPut := other.(*Router)
-	return !isPut || !slices.Equal(router.Interfaces, r.Interfaces)
+	return !isPut || !slices.Equal(router.Interfaces, r.Interfaces) || !r.Gateway.hasEqualHypervisors(router.Gateway)
 }
 
 func (r *Router) listIndexKeys(keys *keyList, _ Resource, retained retainedKeys) {
+	if r.Gateway != nil {
+		r.Gateway.listIndexKeys(keys, r.ID, retained)
+	}
 	if retained.addresses {
 		return
 	}
@@ -191,14 +215,17 @@ func (r *Router) addToIndexes(t *transaction, current *operation) *Error {
 	} else if err := t.addInterfaces(r, current); err != nil {
 		return err
 	}
-	for i := range r.StaticRoutes {
-		route := &r.StaticRoutes[i]
-		connected, found := r.findConnectedRoute(route.NextHop)
-		if !found {
-			return newConflict(newElementField("routes", r.GetIPv6().StaticRoutes.getIPv4Position(i), "next_hop").String(), route.NextHop,
-				"is outside the cidrs of the router's networks")
+	var external *Network
+	if r.Gateway != nil {
+		var err *Error
+		if external, err = t.addGateway(r, current); err != nil {
+			return err
 		}
-		route.Network = connected.Network
+	}
+	for i := range r.StaticRoutes {
+		if err := r.resolveRoute(i, external); err != nil {
+			return err
+		}
 	}
 	if err := t.resolveIPv6Routes(r); err != nil {
 		return err
@@ -207,6 +234,22 @@ func (r *Router) addToIndexes(t *transaction, current *operation) *Error {
 		return err
 	}
 	return t.markViolation(checkRouterAddresses(r, current, t.GetFeatureVersion()))
+}
+
+// resolveRoute sets the Network of the static route at index. external is that of the gateway, or nil.
+func (r *Router) resolveRoute(index int, external *Network) *Error {
+	route, path := &r.StaticRoutes[index], newElementField("routes", r.GetIPv6().StaticRoutes.getIPv4Position(index), "next_hop")
+	if connected, found := r.findConnectedRoute(route.NextHop); found {
+		route.Network = connected.Network
+		return nil
+	}
+	if external != nil {
+		if cidr, found := external.findCIDR(route.NextHop); found {
+			route.Network = external.Number
+			return checkHostIP(path, route.NextHop, cidr)
+		}
+	}
+	return newConflict(path.String(), route.NextHop, "is outside the cidrs of the router's networks")
 }
 
 // findConnectedRoute returns the CIDR of the router's networks that contains ip.
@@ -245,7 +288,7 @@ func (t *transaction) addInterface(router *Router, index int, current *operation
 		return err
 	}
 	if network.Provider != nil {
-		return newConflict(path.String(), network.ID, "is a provider network; gateways with source NAT are not supported, so use a floating_ip")
+		return newConflict(path.String(), network.ID, "is a provider network, which a router reaches only through its gateway")
 	}
 	owner, attached := t.putName(tableAttachments, newScopeKey(network.Number), router.ID)
 	if attached && string(owner) != router.ID {

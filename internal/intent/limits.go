@@ -19,8 +19,12 @@ const (
 	MaxDNSServers          = 8
 	MaxDHCPRoutes          = 24
 	MaxDHCPRouteBytes      = 360 // They fit into a reply of 576 bytes with all other options.
+	MaxGatewayHypervisors  = 16
 	MaxLabels              = 64
 	MaxLabelBytes          = 2048 // The bytes in all keys and values of one resource.
 	// MaxNumber limits the hypervisors, networks, security groups, routers and tenants, each.
 	MaxNumber = entry.MaxNetwork
 )
+
+// maxFormerGatewayHypervisors bounds Gateway.FormerTunnelIPs.
+const maxFormerGatewayHypervisors = MaxGatewayHypervisors

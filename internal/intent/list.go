@@ -25,9 +25,9 @@ type Filter struct {
 	IDPrefix string
 	// Tenant matches every resource of that tenant.
 	Tenant string
-	// Network matches that network, its ports, its floating IPs and its router.
+	// Network matches that network, its ports, its floating IPs, and the routers with an interface or a gateway there.
 	Network string
-	// Hypervisor matches that hypervisor and its ports.
+	// Hypervisor matches that hypervisor, its ports, and the routers whose gateways list it.
 	Hypervisor string
 	// SecurityGroup matches that group, its ports and its rules.
 	SecurityGroup string

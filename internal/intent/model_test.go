@@ -56,7 +56,7 @@ func (m model) isProvider(network string) bool {
 // keepsProviders reports whether next has replaced all referrers of each network that gains or loses its provider.
 func (m model) keepsProviders(next model) bool {
 	for name, resource := range m {
-		networks := []string{resource.GetPort().GetNetwork(), resource.GetFloatingIp().GetNetwork()}
+		networks := []string{resource.GetPort().GetNetwork(), resource.GetFloatingIp().GetNetwork(), resource.GetRouter().GetGateway().GetNetwork()}
 		for _, attachment := range resource.GetRouter().GetInterfaces() {
 			networks = append(networks, attachment.Network)
 		}
@@ -173,8 +173,20 @@ func (m model) isValid() bool {
 					check(!netip.MustParsePrefix(cidr).Overlaps(netip.MustParsePrefix(other)))
 				}
 			}
+			gateway := kind.Router.Gateway
+			for _, ip := range gateway.GetIps() {
+				claim(gateway.Network, ip)
+				check(m.isProvider(gateway.Network) && containsAddress(getCIDRs(gateway.Network), ip) && !isNextHop(gateway.Network, ip))
+			}
+			for _, hypervisor := range gateway.GetHypervisors() {
+				check(m["hypervisor/"+hypervisor] != nil)
+			}
 			for _, route := range kind.Router.Routes {
-				check(containsAddress(cidrs, route.NextHop))
+				isInternal := slices.ContainsFunc(cidrs, func(cidr string) bool {
+					return netip.MustParsePrefix(cidr).Contains(netip.MustParseAddr(route.NextHop))
+				})
+				check(containsAddress(cidrs, route.NextHop) ||
+					!isInternal && containsAddress(getCIDRs(gateway.GetNetwork()), route.NextHop) && !slices.Contains(gateway.GetIps(), route.NextHop))
 				for _, attachment := range kind.Router.Interfaces {
 					check(attachment.Ip != route.NextHop)
 				}

@@ -133,8 +133,8 @@ func (n *Network) checkNextHop(path field, address netip.Addr) *Error {
 func (t *transaction) checkNextHopOwners(network *Network) *Error {
 	for _, nextHop := range network.listNextHops() {
 		kind, id := t.GetAddressOwner(network.Number, nextHop.address)
-		if kind == KindFloatingIP || kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 {
-			return newConflict(nextHop.path.String(), nextHop.address, "is used by %s %q, but must not be a floating IP or belong to another tenant", kind, id)
+		if kind == KindFloatingIP || kind == KindRouter && network.Provider != nil || kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 {
+			return newConflict(nextHop.path.String(), nextHop.address, "is used by %s %q, but must not be a floating IP or a gateway, or belong to another tenant", kind, id)
 		}
 	}
 	return nil

@@ -53,7 +53,7 @@ func (s *Snapshot) FindOwner(reference OwnerReference) (owner Owner) {
 	}
 	if owner.Tenant != 0 {
 		usage := s.getTenantUsage(owner.Tenant)
-		owner.ResourceCount, owner.MaxFanOut = usage.Resources, min(usage.Ports, s.CountResources(KindHypervisor))
+		owner.ResourceCount, owner.MaxFanOut = usage.Resources, min(usage.Ports+usage.GatewayCandidates, s.CountResources(KindHypervisor))
 	}
 	return owner
 }

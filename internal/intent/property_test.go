@@ -153,7 +153,7 @@ func TestSnapshotsAreReadWhileTheStateChanges(t *testing.T) {
 func matchesFilter(resources model, name string, filter intent.Filter) bool {
 	resource := resources[name]
 	kind, id, _ := strings.Cut(name, "/")
-	networks := []string{resource.GetNetwork().GetId(), resource.GetPort().GetNetwork(), resource.GetFloatingIp().GetNetwork()}
+	networks := []string{resource.GetNetwork().GetId(), resource.GetPort().GetNetwork(), resource.GetFloatingIp().GetNetwork(), resource.GetRouter().GetGateway().GetNetwork()}
 	for _, attachment := range resource.GetRouter().GetInterfaces() {
 		networks = append(networks, attachment.Network)
 	}
@@ -163,7 +163,8 @@ func matchesFilter(resources model, name string, filter intent.Filter) bool {
 	}
 	return strings.HasPrefix(id, filter.IDPrefix) && matches(filter.Kind.String(), kind) &&
 		matches(filter.Tenant, resources.getTenant(name)) && matches(filter.Network, networks...) && matches(filter.SecurityGroup, groups...) &&
-		matches(filter.Hypervisor, resource.GetHypervisor().GetId(), resource.GetPort().GetHypervisor(), resource.GetPort().GetMigrationTarget())
+		matches(filter.Hypervisor, append([]string{resource.GetHypervisor().GetId(), resource.GetPort().GetHypervisor(), resource.GetPort().GetMigrationTarget()},
+			resource.GetRouter().GetGateway().GetHypervisors()...)...)
 }
 
 func TestPagedListEqualsModel(t *testing.T) {

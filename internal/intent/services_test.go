@@ -77,7 +77,7 @@ func TestInvalidServiceFieldsAreNamed(t *testing.T) {
 		`provider.vlan "4095": must be at most 4094`:                                            newProviderNetwork("other", 4095),
 		`provider.vlan "7": is already used on physical network "physical" by network "public"`: newProviderNetwork("other", 7),
 		`provider "": cannot be added or removed while floating_ip "first"`:                     notProvider,
-		`interfaces[0].network "public": is a provider network; gateways with source NAT`:       &holdfastv1.Router{Id: "r", Tenant: "operator", Interfaces: []*holdfastv1.RouterInterface{{Network: "public", Ip: "198.51.100.9", Mac: "02:00:00:00:00:09"}}},
+		`interfaces[0].network "public": is a provider network, which a router reaches`:         &holdfastv1.Router{Id: "r", Tenant: "operator", Interfaces: []*holdfastv1.RouterInterface{{Network: "public", Ip: "198.51.100.9", Mac: "02:00:00:00:00:09"}}},
 		`network "net": is not a provider network`:                                              newFloatingIP("second", "net", "10.0.0.9", "", ""),
 		`ip "198.51.100.2": is already used in network "public" by floating_ip "first"`:         newFloatingIP("second", "public", "198.51.100.2", "", ""),
 		`port "absent": the port does not exist`:                                                newFloatingIP("second", "public", "198.51.100.3", "absent", ""),

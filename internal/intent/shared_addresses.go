@@ -211,7 +211,7 @@ func (t *transaction) checkFormerTenant(network, old *Network) *Error {
 // checkRouterTargets is the phaseEndState hook of a router.
 func (t *transaction) checkRouterTargets(current *operation) *Error {
 	router, isPut := current.New.(*Router)
-	if !isPut || !t.isGuarding || !slices.ContainsFunc(current.references, func(network reference) bool { return network.target.(*Network).IsShared }) {
+	if !isPut || !t.isGuarding || !slices.ContainsFunc(current.references[:len(router.Interfaces)], func(network reference) bool { return network.target.(*Network).IsShared }) {
 		return nil
 	}
 	hadNetwork, hadNextHop := map[networkFamily]bool{}, map[routeTarget]bool{}
@@ -224,6 +224,9 @@ func (t *transaction) checkRouterTargets(current *operation) *Error {
 		}
 	}
 	for index, route := range router.listRouteTargets() {
+		if router.Gateway != nil && route.network == router.Gateway.Network {
+			continue // The addresses of a provider network are no tenant's to reserve.
+		}
 		if id := t.findForeignPort(route.network, route.nextHop); id != "" && !hadNextHop[route] {
 			return t.markViolation(newConflict(newElementField("routes", index, "next_hop").String(), route.nextHop, foreignAddressInUse, id))
 		}

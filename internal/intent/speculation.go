@@ -30,7 +30,7 @@ type Speculation struct {
 	isExecutable bool
 	rejection    *Error
 	cost         Cost
-	// plan is nil if the transaction failed, or writes a hypervisor or a migrating port.
+	// plan is nil if the transaction failed, or writes a hypervisor, a gateway or a migrating port.
 	plan *writePlan
 
 	// The following fields belong to the State's goroutine.
@@ -106,8 +106,8 @@ func (p *Speculation) Run(derive func([]Change) any) {
 	p.rejection = t.execute()
 	p.cost = t.getCost(p.rejection == nil)
 	// The ports of a hypervisor belong to any tenants, so such a transaction has no Footprint.
-	// A plan cannot allocate the two slots of a migrating port again, nor repeat renewSlots.
-	if p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 && !slices.ContainsFunc(t.changes, Change.hasMigration) &&
+	// A plan cannot allocate the slots of a migrating port or of a gateway again, nor repeat renewSlots.
+	if p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 && !slices.ContainsFunc(t.changes, Change.hasMigration) && !slices.ContainsFunc(t.changes, Change.hasGateway) &&
 		(t.GetFeatureVersion() < FeatureVersion4 || !slices.ContainsFunc(t.changes, Change.mayRenewSlot)) {
 		p.plan = newWritePlan(t, p.base)
 		if derive != nil && len(p.plan.createdPorts) < len(p.plan.changes)/4 {
@@ -205,6 +205,9 @@ func (p *Speculation) checkConcurrentChanges() {
 		}
 		for hypervisor := range change.scanMigrationHypervisors {
 			p.changedHypervisors[hypervisor] = true
+		}
+		for _, candidate := range slices.Concat(getGateway(change.Old).ListCandidates(), getGateway(change.New).ListCandidates()) {
+			p.changedHypervisors[candidate.Hypervisor] = true
 		}
 	}
 }

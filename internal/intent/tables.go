@@ -29,7 +29,7 @@ const (
 	tableRouterNumbers     tableID = 10
 	tableTenantNumbers     tableID = 11
 	tableGroupIndexes      tableID = 12 // (tenant, index) -> nothing
-	tableSlots             tableID = 13 // (hypervisor, slot) -> port ID
+	tableSlots             tableID = 13 // (hypervisor, slot) -> port ID, or nothing for a gateway
 
 	tableTenants     tableID = 14 // name -> number, reference count
 	tableTunnels     tableID = 15 // tunnel IP -> hypervisor ID
@@ -50,7 +50,11 @@ const (
 	tableProviders          tableID = 28 // (VLAN, physical network) -> network ID
 	tableExtendedPorts      tableID = 29 // (network, ID of a port with virtual prefixes or a migration target) -> nothing
 
-	storedTableLimit tableID = 30
+	// These are empty before FeatureVersion5.
+	tableNetworkGateways    tableID = 30 // (network, router ID) -> nothing
+	tableHypervisorGateways tableID = 31 // (hypervisor, router ID) -> nothing
+
+	storedTableLimit tableID = 32
 
 	// tableUsage is derived from the resources, and is not part of a checkpoint.
 	tableUsage = storedTableLimit // tenant -> Usage

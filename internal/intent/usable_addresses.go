@@ -94,7 +94,7 @@ func (r routerAddresses) checkRoutable(path field, prefix entry.Prefix, value an
 
 func (r routerAddresses) checkRoute(index int, route entry.Route) *Error {
 	path := newElementField("routes", index, "next_hop")
-	if _, isOwn := slices.BinarySearch(r.interfaceIPs, route.NextHop); isOwn {
+	if _, isOwn := slices.BinarySearch(r.interfaceIPs, route.NextHop); isOwn || r.Gateway != nil && route.Network == r.Gateway.Network && route.NextHop == r.Gateway.IP {
 		return newError(Code_INVALID_ARGUMENT, path.String(), route.NextHop, "is an address of the router itself")
 	}
 	if err := r.checkHostIP(path, route.NextHop); err != nil {

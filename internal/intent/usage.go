@@ -19,6 +19,8 @@ type Usage struct {
 	Memberships int
 	// Migrations counts the ports that are on two hypervisors.
 	Migrations int
+	// GatewayCandidates is the sum of the gateways' hypervisors.
+	GatewayCandidates int
 }
 
 // getLimitedEntries returns the entries that QuotaEntries and BudgetHypervisorEntries
@@ -35,6 +37,7 @@ func getUsage(resource Resource) Usage {
 	if port, isPort := resource.(*Port); isPort {
 		usage.Ports, usage.Memberships, usage.Migrations = 1, len(port.Groups), port.countMigrations()
 	}
+	usage.GatewayCandidates = len(getGateway(resource).ListCandidates())
 	return usage
 }
 
@@ -42,7 +45,7 @@ func getUsage(resource Resource) Usage {
 func (u Usage) add(other Usage, factor int) Usage {
 	return Usage{
 		u.Resources + factor*other.Resources, u.Entries + factor*other.Entries, u.Ports + factor*other.Ports,
-		u.Memberships + factor*other.Memberships, u.Migrations + factor*other.Migrations,
+		u.Memberships + factor*other.Memberships, u.Migrations + factor*other.Migrations, u.GatewayCandidates + factor*other.GatewayCandidates,
 	}
 }
 
@@ -53,11 +56,12 @@ func (e *encoder) writeUsage(usage Usage) {
 	e.writeFixed64(uint64(usage.Entries))
 	e.writeFixed(uint32(usage.Memberships))
 	e.writeFixed(uint32(usage.Migrations))
+	e.writeFixed(uint32(usage.GatewayCandidates))
 }
 
 func decodeUsage(stored []byte) Usage {
 	d := decoder{remaining: stored}
-	return Usage{Resources: int(d.readFixed()), Ports: int(d.readFixed()), Entries: int(d.readFixedWidth(8)), Memberships: int(d.readFixed()), Migrations: int(d.readFixed())}
+	return Usage{Resources: int(d.readFixed()), Ports: int(d.readFixed()), Entries: int(d.readFixedWidth(8)), Memberships: int(d.readFixed()), Migrations: int(d.readFixed()), GatewayCandidates: int(d.readFixed())}
 }
 
 func (s *Snapshot) getTenantUsage(tenant uint32) Usage {

@@ -96,7 +96,7 @@ type portScanKey struct {
 }
 
 // measureViewChanges returns the entries that t.changes adds to views or
-// modifies in them, and those that it removes, except the entries of local ports and what their floating IPs need.
+// modifies in them, and those that it removes, except the entries of local ports and gateways, and the services that those and floating IPs need.
 func (t *transaction) measureViewChanges() (added, removed int, err *Error) {
 	m := viewMeter{
 		transaction: t, hypervisorIndexes: map[uint32]int{}, changed: make(map[resourceName]Change, len(t.changes)),
@@ -292,6 +292,7 @@ func (m *viewMeter) addRouter(router, other *Router, side side) {
 	if other == nil {
 		other = &Router{}
 	}
+	m.addGatewayEntries(router, other, side)
 	addedInterfaces := subtractItems(router.Interfaces, other.Interfaces)
 	for _, attachment := range addedInterfaces {
 		m.addEntries(entry.PartitionNetwork, attachment.Network, side, 1)
@@ -428,12 +429,15 @@ func (m *viewMeter) scanPorts(kind Kind, number uint32) *portScan {
 	return scan
 }
 
-// getRouterViews returns the hypervisors that have a port in a network of router, which is the form on side.
+// getRouterViews returns the hypervisors that may hold the gateway of router or have a port in one of its networks. router is the form on side.
 func (m *viewMeter) getRouterViews(router *Router, side side) hypervisorSet {
 	views, found := m.routerViews[partitionSide{entry.PartitionRouter, router.Number, side}]
 	if !found {
 		for _, attachment := range router.Interfaces {
 			m.addAll(&views, m.scanPorts(KindNetwork, attachment.Network).hypervisors[side])
+		}
+		for _, candidate := range router.Gateway.ListCandidates() {
+			m.addHypervisor(&views, candidate.Hypervisor)
 		}
 		m.routerViews[partitionSide{entry.PartitionRouter, router.Number, side}] = views
 	}
@@ -495,7 +499,7 @@ func (m *viewMeter) measureRouter(number uint32) (views [2]hypervisorSet, size i
 	router := m.getRouter(m.GetID(KindRouter, number))
 	if router != nil {
 		// Each interface also is a neighbor of its network, which is in the same views.
-		views[after], size = m.getRouterViews(router, after), 3*len(router.Interfaces)+2*len(router.ConnectedRoutes)+len(router.StaticRoutes)+router.GetIPv6().countEntries()
+		views[after], size = m.getRouterViews(router, after), 3*len(router.Interfaces)+2*len(router.ConnectedRoutes)+len(router.StaticRoutes)+router.GetIPv6().countEntries()+router.Gateway.countRouterEntries()
 	}
 	if old, isChanged := m.oldRoutersByNumber[number]; isChanged {
 		router = old

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-const sourceNAT = "source NAT gateways; use a floating_ip"
+const sourceNAT = "source NAT under that name; use the gateway of a router"
 
 // unsupportedFeatures is keyed by the names that other network controllers use, as GetUnsupportedFeature normalizes them.
 var unsupportedFeatures = map[string]string{

@@ -19,14 +19,14 @@ type execution struct {
 // executeTables follows the packet from table until a flow does not end in another table.
 func (e *execution) executeTables(table flow.Table, isSubroutine bool) {
 	for continues := true; continues && e.lookupCount < maxLookups; e.lookupCount++ {
-		match, clauses, found := e.classifier.findMatch(table, &e.fields)
+		match, clauses, found := e.findMatch(table)
 		if !isSubroutine {
 			e.result.Table = table
 		}
 		if !found {
 			return
 		}
-		if !isSubroutine {
+		if !isSubroutine && match.flow != (flow.Flow{}) {
 			e.result.Steps = append(e.result.Steps, Step{table, match.flow, clauses})
 		}
 		table, continues = e.executeActions(match.rule.Actions)
@@ -80,6 +80,12 @@ func (e *execution) executeActions(actions []flow.Action) (next flow.Table, cont
 			return action.Table, true
 		case flow.Track:
 			e.trackPacket(uint16(fields[action.Zone].Low))
+			return action.Table, true
+		case flow.Translate: // Only a fragment, which no Packet is, gets another destination.
+			e.translateSource(uint16(fields[action.Zone].Low), action.IP)
+			return action.Table, true
+		case flow.TrackTranslated:
+			e.applyTranslation(uint16(fields[action.Zone].Low))
 			return action.Table, true
 		case flow.TrackCopy:
 			copied := execution{Switch: e.Switch, fields: e.fields, packet: e.packet}

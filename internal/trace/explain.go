@@ -68,6 +68,7 @@ func (e *Explainer) formatResource(kind string, number uint32) string {
 
 func (e *Explainer) describeRecord(record entry.Record) string {
 	network := func(number uint32) string { return e.formatResource("network", number) }
+	router := func(number uint32) string { return e.formatResource("router", number) }
 	group := func(number uint32) string { return e.formatResource("security_group", number) }
 	port := func(slot uint16) string { return e.formatResource("port", uint32(slot)) }
 	number := record.Partition.Number()
@@ -123,7 +124,7 @@ func (e *Explainer) describeRecord(record entry.Record) string {
 		prefix := record.DomainPrefix()
 		return fmt.Sprintf("%s: %s is in %s", e.formatResource("router", number), prefix.Prefix, network(prefix.Network))
 	}
-	return cmp.Or(flow.DescribeDeclared(record, flow.Names{Network: network, Port: port}), fmt.Sprintf("entry of the unknown kind %d", record.Kind()))
+	return cmp.Or(flow.DescribeDeclared(record, flow.Names{Network: network, Router: router, Port: port}), fmt.Sprintf("entry of the unknown kind %d", record.Kind()))
 }
 
 func (e *Explainer) describeRule(rule entry.Rule) string {

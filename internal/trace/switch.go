@@ -82,22 +82,27 @@ func (r Result) String() string {
 // Switch is an indexed flow table and the connections that packets have opened
 // through it. It is not safe for concurrent use.
 type Switch struct {
-	classifier  *classifier
-	connections conntrack
+	classifier   *classifier
+	connections  conntrack
+	translations translations
+	learnedRules []flow.Rule
 	// ResolveNeighbor, unless nil, answers flow.RequestResolve in the agent's stead. It returns 0 if it does not know the MAC.
 	ResolveNeighbor func(network uint32, ip entry.IP) entry.MAC
 }
 
 // NewSwitch indexes a copy of flows.
 func NewSwitch(flows []flow.Flow) *Switch {
-	return &Switch{classifier: newClassifier(flows), connections: conntrack{}}
+	return &Switch{classifier: newClassifier(flows), connections: conntrack{}, translations: translations{}}
 }
 
 // SetFlows replaces the table and keeps the connections.
 func (s *Switch) SetFlows(flows []flow.Flow) { s.classifier = newClassifier(flows) }
 
 // ClearConnections forgets all connections.
-func (s *Switch) ClearConnections() { clear(s.connections) }
+func (s *Switch) ClearConnections() {
+	clear(s.connections)
+	clear(s.translations)
+}
 
 // Receive processes a packet from a local OpenFlow port.
 func (s *Switch) Receive(port uint32, packet Packet) Result {
@@ -124,15 +129,15 @@ func (s *Switch) processPacket(port uint32, tunnel Tunnel, packet Packet) Result
 func (e *execution) recordOutput(port uint32) {
 	fields, result := &e.fields, &e.result
 	switch inPort := uint32(fields[flow.FieldInPort].Low); port {
-	case inPort:
-		return // OpenFlow ignores an output to the input port's own number.
-	case flow.PortIngress:
-		port = inPort
 	case flow.PortAgent:
 		if !e.resumeWithNeighbor() && result.Verdict == Dropped {
 			result.Verdict, result.Request, result.Packet = Requested, e.getRequest(), e.packet
 		}
 		return
+	case inPort:
+		return // OpenFlow ignores an output to the input port's own number.
+	case flow.PortIngress:
+		port = inPort
 	}
 	result.Verdict, result.Port, result.Packet = Delivered, port, e.packet.applyFields(fields)
 	result.Network = uint32(fields[flow.RegisterNetwork].Low)

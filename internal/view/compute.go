@@ -62,6 +62,7 @@ func (v *Computer) ComputePartitions(hypervisor string) [][]entry.Record {
 			c.selectGroup(group.Number)
 		}
 	}
+	c.selectGateways(registered.GetMetadata().Number)
 	selected := slices.Sorted(maps.Keys(c.partitions))
 	missing := slices.DeleteFunc(slices.Clone(selected), func(partition entry.PartitionID) bool {
 		_, found := v.partitions.Load(partition)
@@ -166,7 +167,7 @@ func (c *computation) addContributors(contributors contributorSet, partition ent
 	switch partition.Kind() {
 	case entry.PartitionLocalPorts:
 		addOwner(intent.KindHypervisor)
-		addReferrers(intent.KindHypervisor, intent.KindPort)
+		addReferrers(intent.KindHypervisor, intent.KindPort, intent.KindRouter)
 	case entry.PartitionServices:
 		addOwner(intent.KindNetwork)
 	case entry.PartitionNetwork, entry.PartitionPublicAddresses:

@@ -190,8 +190,11 @@ func (c *derivation) addRouter(router *intent.Router) {
 	}
 	for _, routes := range [][]entry.Route{router.ConnectedRoutes, router.StaticRoutes} {
 		for _, route := range routes {
-			c.addEntry(partition, route.Encode())
+			c.addEntry(partition, encodeRoute(router, route))
 		}
+	}
+	if router.Gateway != nil {
+		c.addGateway(router)
 	}
 	if !c.hasIsolation() {
 		return

@@ -29,7 +29,8 @@ type Update struct {
 //	               attachment -> services
 //	local ports -> rules -> sources, destinations
 //	local ports -> tunnel peers
-//	local ports -> services, of the networks of floating IPs
+//	local ports -> services, of the networks of floating IPs and gateways
+//	local ports -> router, of a gateway
 type Dependency struct {
 	Parent, Child entry.PartitionID
 }

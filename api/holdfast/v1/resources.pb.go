@@ -881,12 +881,14 @@ func (x *SecurityRule) GetLabels() map[string]string {
 
 // A distributed router between networks of one tenant.
 type Router struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Interfaces    []*RouterInterface     `protobuf:"bytes,3,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
-	Routes        []*Route               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Tenant     string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Interfaces []*RouterInterface     `protobuf:"bytes,3,rep,name=interfaces,proto3" json:"interfaces,omitempty"`
+	Routes     []*Route               `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
+	// Needs feature version 5.
+	Gateway       *Gateway          `protobuf:"bytes,5,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,11 +951,91 @@ func (x *Router) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *Router) GetGateway() *Gateway {
+	if x != nil {
+		return x.Gateway
+	}
+	return nil
+}
+
 func (x *Router) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
 	}
 	return nil
+}
+
+// A router's connection to a provider network, for the packets that have no route and no floating IP.
+type Gateway struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A provider network of any tenant.
+	Network string `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	// One IPv4 address in its cidrs.
+	Ips []string `protobuf:"bytes,2,rep,name=ips,proto3" json:"ips,omitempty"`
+	// 1 to 16 hypervisors, in the order of priority. The first that is alive holds the addresses.
+	Hypervisors []string `protobuf:"bytes,3,rep,name=hypervisors,proto3" json:"hypervisors,omitempty"`
+	// Routes the packets with their own addresses, in both directions.
+	SnatDisabled  bool `protobuf:"varint,4,opt,name=snat_disabled,json=snatDisabled,proto3" json:"snat_disabled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gateway) Reset() {
+	*x = Gateway{}
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gateway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gateway) ProtoMessage() {}
+
+func (x *Gateway) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
+func (*Gateway) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Gateway) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
+}
+
+func (x *Gateway) GetIps() []string {
+	if x != nil {
+		return x.Ips
+	}
+	return nil
+}
+
+func (x *Gateway) GetHypervisors() []string {
+	if x != nil {
+		return x.Hypervisors
+	}
+	return nil
+}
+
+func (x *Gateway) GetSnatDisabled() bool {
+	if x != nil {
+		return x.SnatDisabled
+	}
+	return false
 }
 
 // A router's address in one network.
@@ -968,7 +1050,7 @@ type RouterInterface struct {
 
 func (x *RouterInterface) Reset() {
 	*x = RouterInterface{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1062,7 @@ func (x *RouterInterface) String() string {
 func (*RouterInterface) ProtoMessage() {}
 
 func (x *RouterInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1075,7 @@ func (x *RouterInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterInterface.ProtoReflect.Descriptor instead.
 func (*RouterInterface) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{11}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RouterInterface) GetNetwork() string {
@@ -1022,7 +1104,7 @@ type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A prefix of the family of next_hop.
 	Destination string `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
-	// An address in one of the router's networks. It need not be assigned.
+	// An address in one of the router's networks, or in that of its gateway. It need not be assigned.
 	NextHop       string `protobuf:"bytes,2,opt,name=next_hop,json=nextHop,proto3" json:"next_hop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1030,7 +1112,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1124,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1137,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{12}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Route) GetDestination() string {
@@ -1094,7 +1176,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1188,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1201,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{13}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Resource) GetKind() isResource_Kind {
@@ -1257,7 +1339,7 @@ type ResourceReference struct {
 
 func (x *ResourceReference) Reset() {
 	*x = ResourceReference{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1351,7 @@ func (x *ResourceReference) String() string {
 func (*ResourceReference) ProtoMessage() {}
 
 func (x *ResourceReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1364,7 @@ func (x *ResourceReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceReference.ProtoReflect.Descriptor instead.
 func (*ResourceReference) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{14}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResourceReference) GetKind() string {
@@ -1316,7 +1398,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1410,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1423,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{15}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Operation) GetAction() isOperation_Action {
@@ -1411,7 +1493,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1505,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1518,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{16}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ApplyRequest) GetRequestId() string {
@@ -1568,18 +1650,24 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\n" +
 	"_icmp_typeB\f\n" +
 	"\n" +
-	"_icmp_code\"\x8e\x02\n" +
+	"_icmp_code\"\xbe\x02\n" +
 	"\x06Router\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12<\n" +
 	"\n" +
 	"interfaces\x18\x03 \x03(\v2\x1c.holdfast.v1.RouterInterfaceR\n" +
 	"interfaces\x12*\n" +
-	"\x06routes\x18\x04 \x03(\v2\x12.holdfast.v1.RouteR\x06routes\x127\n" +
+	"\x06routes\x18\x04 \x03(\v2\x12.holdfast.v1.RouteR\x06routes\x12.\n" +
+	"\agateway\x18\x05 \x01(\v2\x14.holdfast.v1.GatewayR\agateway\x127\n" +
 	"\x06labels\x18\x0e \x03(\v2\x1f.holdfast.v1.Router.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"M\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
+	"\aGateway\x12\x18\n" +
+	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x10\n" +
+	"\x03ips\x18\x02 \x03(\tR\x03ips\x12 \n" +
+	"\vhypervisors\x18\x03 \x03(\tR\vhypervisors\x12#\n" +
+	"\rsnat_disabled\x18\x04 \x01(\bR\fsnatDisabled\"M\n" +
 	"\x0fRouterInterface\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x0e\n" +
 	"\x02ip\x18\x02 \x01(\tR\x02ip\x12\x10\n" +
@@ -1630,7 +1718,7 @@ func file_api_holdfast_v1_resources_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_resources_proto_rawDescData
 }
 
-var file_api_holdfast_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_holdfast_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_holdfast_v1_resources_proto_goTypes = []any{
 	(*Hypervisor)(nil),            // 0: holdfast.v1.Hypervisor
 	(*Network)(nil),               // 1: holdfast.v1.Network
@@ -1643,53 +1731,55 @@ var file_api_holdfast_v1_resources_proto_goTypes = []any{
 	(*SecurityGroup)(nil),         // 8: holdfast.v1.SecurityGroup
 	(*SecurityRule)(nil),          // 9: holdfast.v1.SecurityRule
 	(*Router)(nil),                // 10: holdfast.v1.Router
-	(*RouterInterface)(nil),       // 11: holdfast.v1.RouterInterface
-	(*Route)(nil),                 // 12: holdfast.v1.Route
-	(*Resource)(nil),              // 13: holdfast.v1.Resource
-	(*ResourceReference)(nil),     // 14: holdfast.v1.ResourceReference
-	(*Operation)(nil),             // 15: holdfast.v1.Operation
-	(*ApplyRequest)(nil),          // 16: holdfast.v1.ApplyRequest
-	nil,                           // 17: holdfast.v1.Hypervisor.LabelsEntry
-	nil,                           // 18: holdfast.v1.Network.LabelsEntry
-	nil,                           // 19: holdfast.v1.Port.LabelsEntry
-	nil,                           // 20: holdfast.v1.FloatingIP.LabelsEntry
-	nil,                           // 21: holdfast.v1.SecurityGroup.LabelsEntry
-	nil,                           // 22: holdfast.v1.SecurityRule.LabelsEntry
-	nil,                           // 23: holdfast.v1.Router.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*Gateway)(nil),               // 11: holdfast.v1.Gateway
+	(*RouterInterface)(nil),       // 12: holdfast.v1.RouterInterface
+	(*Route)(nil),                 // 13: holdfast.v1.Route
+	(*Resource)(nil),              // 14: holdfast.v1.Resource
+	(*ResourceReference)(nil),     // 15: holdfast.v1.ResourceReference
+	(*Operation)(nil),             // 16: holdfast.v1.Operation
+	(*ApplyRequest)(nil),          // 17: holdfast.v1.ApplyRequest
+	nil,                           // 18: holdfast.v1.Hypervisor.LabelsEntry
+	nil,                           // 19: holdfast.v1.Network.LabelsEntry
+	nil,                           // 20: holdfast.v1.Port.LabelsEntry
+	nil,                           // 21: holdfast.v1.FloatingIP.LabelsEntry
+	nil,                           // 22: holdfast.v1.SecurityGroup.LabelsEntry
+	nil,                           // 23: holdfast.v1.SecurityRule.LabelsEntry
+	nil,                           // 24: holdfast.v1.Router.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
 }
 var file_api_holdfast_v1_resources_proto_depIdxs = []int32{
-	17, // 0: holdfast.v1.Hypervisor.labels:type_name -> holdfast.v1.Hypervisor.LabelsEntry
+	18, // 0: holdfast.v1.Hypervisor.labels:type_name -> holdfast.v1.Hypervisor.LabelsEntry
 	4,  // 1: holdfast.v1.Network.dhcp:type_name -> holdfast.v1.DHCP
 	3,  // 2: holdfast.v1.Network.provider:type_name -> holdfast.v1.Provider
 	2,  // 3: holdfast.v1.Network.subnets:type_name -> holdfast.v1.Subnet
-	18, // 4: holdfast.v1.Network.labels:type_name -> holdfast.v1.Network.LabelsEntry
+	19, // 4: holdfast.v1.Network.labels:type_name -> holdfast.v1.Network.LabelsEntry
 	4,  // 5: holdfast.v1.Subnet.dhcp:type_name -> holdfast.v1.DHCP
-	12, // 6: holdfast.v1.DHCP.routes:type_name -> holdfast.v1.Route
+	13, // 6: holdfast.v1.DHCP.routes:type_name -> holdfast.v1.Route
 	6,  // 7: holdfast.v1.Port.allowed_address_pairs:type_name -> holdfast.v1.AddressPair
-	19, // 8: holdfast.v1.Port.labels:type_name -> holdfast.v1.Port.LabelsEntry
-	20, // 9: holdfast.v1.FloatingIP.labels:type_name -> holdfast.v1.FloatingIP.LabelsEntry
-	21, // 10: holdfast.v1.SecurityGroup.labels:type_name -> holdfast.v1.SecurityGroup.LabelsEntry
-	22, // 11: holdfast.v1.SecurityRule.labels:type_name -> holdfast.v1.SecurityRule.LabelsEntry
-	11, // 12: holdfast.v1.Router.interfaces:type_name -> holdfast.v1.RouterInterface
-	12, // 13: holdfast.v1.Router.routes:type_name -> holdfast.v1.Route
-	23, // 14: holdfast.v1.Router.labels:type_name -> holdfast.v1.Router.LabelsEntry
-	0,  // 15: holdfast.v1.Resource.hypervisor:type_name -> holdfast.v1.Hypervisor
-	1,  // 16: holdfast.v1.Resource.network:type_name -> holdfast.v1.Network
-	5,  // 17: holdfast.v1.Resource.port:type_name -> holdfast.v1.Port
-	8,  // 18: holdfast.v1.Resource.security_group:type_name -> holdfast.v1.SecurityGroup
-	9,  // 19: holdfast.v1.Resource.security_rule:type_name -> holdfast.v1.SecurityRule
-	10, // 20: holdfast.v1.Resource.router:type_name -> holdfast.v1.Router
-	7,  // 21: holdfast.v1.Resource.floating_ip:type_name -> holdfast.v1.FloatingIP
-	13, // 22: holdfast.v1.Operation.put:type_name -> holdfast.v1.Resource
-	14, // 23: holdfast.v1.Operation.delete:type_name -> holdfast.v1.ResourceReference
-	15, // 24: holdfast.v1.ApplyRequest.operations:type_name -> holdfast.v1.Operation
-	24, // 25: holdfast.v1.ApplyRequest.issued_at:type_name -> google.protobuf.Timestamp
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	20, // 8: holdfast.v1.Port.labels:type_name -> holdfast.v1.Port.LabelsEntry
+	21, // 9: holdfast.v1.FloatingIP.labels:type_name -> holdfast.v1.FloatingIP.LabelsEntry
+	22, // 10: holdfast.v1.SecurityGroup.labels:type_name -> holdfast.v1.SecurityGroup.LabelsEntry
+	23, // 11: holdfast.v1.SecurityRule.labels:type_name -> holdfast.v1.SecurityRule.LabelsEntry
+	12, // 12: holdfast.v1.Router.interfaces:type_name -> holdfast.v1.RouterInterface
+	13, // 13: holdfast.v1.Router.routes:type_name -> holdfast.v1.Route
+	11, // 14: holdfast.v1.Router.gateway:type_name -> holdfast.v1.Gateway
+	24, // 15: holdfast.v1.Router.labels:type_name -> holdfast.v1.Router.LabelsEntry
+	0,  // 16: holdfast.v1.Resource.hypervisor:type_name -> holdfast.v1.Hypervisor
+	1,  // 17: holdfast.v1.Resource.network:type_name -> holdfast.v1.Network
+	5,  // 18: holdfast.v1.Resource.port:type_name -> holdfast.v1.Port
+	8,  // 19: holdfast.v1.Resource.security_group:type_name -> holdfast.v1.SecurityGroup
+	9,  // 20: holdfast.v1.Resource.security_rule:type_name -> holdfast.v1.SecurityRule
+	10, // 21: holdfast.v1.Resource.router:type_name -> holdfast.v1.Router
+	7,  // 22: holdfast.v1.Resource.floating_ip:type_name -> holdfast.v1.FloatingIP
+	14, // 23: holdfast.v1.Operation.put:type_name -> holdfast.v1.Resource
+	15, // 24: holdfast.v1.Operation.delete:type_name -> holdfast.v1.ResourceReference
+	16, // 25: holdfast.v1.ApplyRequest.operations:type_name -> holdfast.v1.Operation
+	25, // 26: holdfast.v1.ApplyRequest.issued_at:type_name -> google.protobuf.Timestamp
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_resources_proto_init() }
@@ -1698,7 +1788,7 @@ func file_api_holdfast_v1_resources_proto_init() {
 		return
 	}
 	file_api_holdfast_v1_resources_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_holdfast_v1_resources_proto_msgTypes[13].OneofWrappers = []any{
+	file_api_holdfast_v1_resources_proto_msgTypes[14].OneofWrappers = []any{
 		(*Resource_Hypervisor)(nil),
 		(*Resource_Network)(nil),
 		(*Resource_Port)(nil),
@@ -1707,7 +1797,7 @@ func file_api_holdfast_v1_resources_proto_init() {
 		(*Resource_Router)(nil),
 		(*Resource_FloatingIp)(nil),
 	}
-	file_api_holdfast_v1_resources_proto_msgTypes[15].OneofWrappers = []any{
+	file_api_holdfast_v1_resources_proto_msgTypes[16].OneofWrappers = []any{
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
 	}
@@ -1717,7 +1807,7 @@ func file_api_holdfast_v1_resources_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_resources_proto_rawDesc), len(file_api_holdfast_v1_resources_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

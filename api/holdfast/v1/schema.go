@@ -34,6 +34,7 @@ var fieldSchemaVersions = map[protoreflect.FullName]uint32{
 	"holdfast.v1.SecurityRule.labels":         3,
 	"holdfast.v1.SecurityRule.ip_version":     5,
 	"holdfast.v1.Subnet.ipv6_address_mode":    5,
+	"holdfast.v1.Router.gateway":              5,
 	"holdfast.v1.Router.labels":               3,
 }
 

@@ -152,6 +152,12 @@ func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersi
 		}
 		return
 	}
+	if router.Gateway != nil {
+		emitGatewayEntries(router, id, emit)
+	}
+	if id.Kind() == entry.PartitionLocalPorts {
+		return
+	}
 	for _, attachment := range router.Interfaces {
 		emit(entry.RouterInterface{Network: attachment.Network, MAC: attachment.MAC}.Encode())
 		if featureVersion >= intent.FeatureVersion2 {
@@ -165,8 +171,26 @@ func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersi
 		}
 	}
 	for _, route := range router.StaticRoutes {
-		emit(route.Encode())
+		if router.Gateway != nil && route.Network == router.Gateway.Network {
+			emit(entry.GatewayRoute{Destination: route.Destination, Network: route.Network, NextHop: route.NextHop}.Encode())
+		} else {
+			emit(route.Encode())
+		}
 	}
+}
+
+// emitGatewayEntries omits the entries that have no flows.
+func emitGatewayEntries(router *intent.Router, id entry.PartitionID, emit func(entry.Entry)) {
+	gateway := router.Gateway
+	if id.Kind() == entry.PartitionLocalPorts {
+		emit(entry.LocalGateway{
+			Slot: gateway.GetSlot(id.Number()), Router: router.Number, Network: gateway.Network, IP: gateway.IP,
+			IsSNATDisabled: gateway.IsSNATDisabled, IsSoleCandidate: len(gateway.Candidates) == 1,
+		}.Encode())
+		return
+	}
+	emit(entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())
+	emit(entry.GatewayCandidate{TunnelIP: gateway.Candidates[0].TunnelIP}.Encode())
 }
 
 func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {

@@ -112,6 +112,10 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 				delete(m.routers, attachment.Network)
 			}
 		}
+		for _, candidate := range resource.Gateway.ListCandidates() {
+			touch(entry.PartitionLocalPorts, candidate.Hypervisor)
+			m.changedViews = append(m.changedViews, candidate.Hypervisor)
+		}
 	case *intent.Port:
 		touch(entry.PartitionNetwork, resource.Network)
 		if resource.IsInProvider {
@@ -159,7 +163,8 @@ func (m *tenantModel) finishStep(now step) {
 
 // collectNeededPartitions is the definition of a view: the networks of the
 // local ports, their services, their routers and the routers' other networks, the rules of the
-// ports' groups, and the members of the groups that those rules name.
+// ports' groups, and the members of the groups that those rules name. A gateway
+// needs its router, the router's networks, and the services of its provider network.
 func (m *tenantModel) collectNeededPartitions(hypervisor uint32, needed map[*partition]bool) {
 	require := func(kind entry.PartitionKind, number uint32) (required *partition, isNew bool) {
 		required = m.getPartition(kind, number)
@@ -168,6 +173,14 @@ func (m *tenantModel) collectNeededPartitions(hypervisor uint32, needed map[*par
 	}
 	local, _ := require(entry.PartitionLocalPorts, hypervisor)
 	for _, resource := range local.resources {
+		if router, isRouter := resource.(*intent.Router); isRouter {
+			require(entry.PartitionRouter, router.Number)
+			require(entry.PartitionServices, router.Gateway.Network)
+			for _, attachment := range router.Interfaces {
+				require(entry.PartitionNetwork, attachment.Network)
+			}
+			continue
+		}
 		port := resource.(*intent.Port)
 		for _, translation := range port.Translations {
 			require(entry.PartitionServices, translation.Network)

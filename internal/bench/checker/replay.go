@@ -88,6 +88,8 @@ func crossesTenants(event resourceEvent) bool {
 	switch resource := event.resource.(type) {
 	case *intent.Network:
 		return resource.Provider != nil || resource.IsShared
+	case *intent.Router:
+		return resource.Gateway != nil
 	case *intent.Port:
 		return len(resource.Translations) > 0 || resource.NetworkTenant != 0
 	}

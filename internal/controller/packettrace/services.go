@@ -59,6 +59,9 @@ func explainInactiveFloatingIP(snapshot *intent.Snapshot, source *intent.Port, d
 	for _, translation := range source.Translations {
 		networks = append(networks, translation.Network)
 	}
+	if router := findGateway(snapshot, source.Network); router != nil {
+		networks = append(networks, router.Gateway.Network)
+	}
 	for _, network := range networks {
 		floating, isFloating := snapshot.FindResource(snapshot.GetIPOwner(network, destination)).(*intent.FloatingIP)
 		if !isFloating {
@@ -95,6 +98,9 @@ func findHypervisorOfMAC(snapshot *intent.Snapshot, network uint32, mac entry.MA
 	receiver := snapshot.FindResource(snapshot.GetMACOwner(network, mac))
 	if floating, isFloating := receiver.(*intent.FloatingIP); isFloating {
 		receiver = snapshot.FindResource(intent.KindPort, floating.Port)
+	}
+	if router, isRouter := receiver.(*intent.Router); isRouter && router.Gateway != nil && router.Gateway.Network == network {
+		return snapshot.GetID(intent.KindHypervisor, router.Gateway.Candidates[0].Hypervisor)
 	}
 	if port, isPort := receiver.(*intent.Port); isPort {
 		return snapshot.GetID(intent.KindHypervisor, port.Hypervisor)

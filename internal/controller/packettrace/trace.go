@@ -100,7 +100,11 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 		isOutbound := slices.ContainsFunc(last.Steps, func(step trace.Step) bool { return step.Table == flow.TableOutbound })
 		if isOutbound && !lastHop.hasVirtualNextHop() {
 			response.ProviderNetwork = lastHop.nextHopNetwork
-			response.Verdict, response.Reason = "external", fmt.Sprintf("The packet leaves %s for the physical network, from floating IP %s.", lastHop.hypervisor.ID, last.Packet.SourceIP)
+			origin := fmt.Sprint("floating IP ", last.Packet.SourceIP)
+			if slices.ContainsFunc(last.Steps, func(step trace.Step) bool { return step.Table == flow.TableGatewayOutbound }) {
+				origin = describeGateway(findGateway(snapshot, source.Network), last.Packet.SourceIP)
+			}
+			response.Verdict, response.Reason = "external", fmt.Sprintf("The packet leaves %s for the physical network, from %s.", lastHop.hypervisor.ID, origin)
 		} else if last.Request == flow.RequestResolve {
 			response.Verdict, response.Reason = "unknown", virtualIPReason
 		}
@@ -177,6 +181,7 @@ func newHop(snapshot *intent.Snapshot, hypervisor string, records iter.Seq[entry
 	h := &hop{snapshot: snapshot, hypervisor: snapshot.FindResource(intent.KindHypervisor, hypervisor).GetMetadata()}
 	compiler := pipeline.New()
 	h.table = trace.NewSwitch(compiler.Compile(records))
+	h.table.SetLearnedRules(listHeldGateways(records))
 	h.table.ResolveNeighbor = func(network uint32, ip entry.IP) entry.MAC {
 		h.nextHop, h.nextHopNetwork = ip, network
 		return findFixedHolder(snapshot, network, ip)

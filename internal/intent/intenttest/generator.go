@@ -198,6 +198,7 @@ func (g *Generator) generateRouter() *holdfastv1.Router {
 			}
 		}
 	}
+	g.addGateway(router)
 	return router
 }
 

@@ -1,0 +1,45 @@
+package view
+
+import (
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+)
+
+// addGateway gives each candidate the routing domain and the provider network's services, but no rules.
+func (c *derivation) addGateway(router *intent.Router) {
+	gateway, partition := router.Gateway, entry.NewPartitionID(entry.PartitionRouter, router.Number)
+	c.addEntry(partition, entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())
+	for index, tunnelIP := range gateway.FormerTunnelIPs {
+		c.addEntry(partition, entry.GatewayCandidate{Index: uint8(index), IsFormer: true, TunnelIP: tunnelIP}.Encode())
+	}
+	for index, candidate := range gateway.Candidates {
+		c.addEntry(partition, entry.GatewayCandidate{Index: uint8(index), TunnelIP: candidate.TunnelIP}.Encode())
+		local := entry.NewPartitionID(entry.PartitionLocalPorts, candidate.Hypervisor)
+		c.addEntry(local, entry.LocalGateway{
+			Slot: candidate.Slot, Router: router.Number, Network: gateway.Network, IP: gateway.IP,
+			IsSNATDisabled: gateway.IsSNATDisabled, IsSoleCandidate: len(gateway.Candidates) == 1,
+		}.Encode())
+		c.addEntry(local, entry.GatewayZone{Slot: candidate.Slot, Tenant: router.Tenant, Generation: gateway.Generation}.Encode())
+		c.addDependency(local, partition)
+		c.addDependency(local, entry.NewPartitionID(entry.PartitionServices, gateway.Network))
+	}
+}
+
+// encodeRoute returns the entry of one of the routes of router.
+func encodeRoute(router *intent.Router, route entry.Route) entry.Entry {
+	if router.Gateway != nil && route.Network == router.Gateway.Network {
+		return entry.GatewayRoute{Destination: route.Destination, Network: route.Network, NextHop: route.NextHop}.Encode()
+	}
+	return route.Encode()
+}
+
+// selectGateways selects the partitions that the gateways of hypervisor need.
+func (c *computation) selectGateways(hypervisor uint32) {
+	for _, router := range c.snapshot.ListLocalGateways(hypervisor) {
+		c.selectPartition(entry.PartitionRouter, router.Number)
+		c.selectPartition(entry.PartitionServices, router.Gateway.Network)
+		for _, attachment := range router.Interfaces {
+			c.selectPartition(entry.PartitionNetwork, attachment.Network)
+		}
+	}
+}
