@@ -21,6 +21,8 @@ const (
 
 func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.Requirements) {
 	tenants, isUnfiltered := map[uint16]uint32{}, map[uint16]bool{}
+	hasMetadata := map[uint16]bool{}
+	var metadataSources, identityParts []entry.Entry
 	// Only a view of feature version 1 lacks the registered peers, and so needs those of its ports.
 	portLocations := map[entry.IP]bool{}
 	for record := range records {
@@ -42,6 +44,12 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 			tenants[record.PortNetwork().Slot] = record.PortNetwork().Tenant
 		case entry.KindPortSecurity:
 			isUnfiltered[record.PortSecurity().Slot] = record.PortSecurity().IsDisabled
+		case entry.KindPortMetadata:
+			hasMetadata[record.PortMetadata().Slot] = true
+		case entry.KindMetadataSource:
+			metadataSources = append(metadataSources, record.Entry)
+		case entry.KindMetadataIdentity:
+			identityParts = append(identityParts, record.Entry)
 		case entry.KindPortName:
 			requirements.Ports = append(requirements.Ports, vswitch.LocalPort{Slot: record.PortName().Slot, Name: record.PortName().Name})
 		}
@@ -54,7 +62,9 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 	slices.SortFunc(requirements.Peers, func(a, b entry.Prefix) int { return cmp.Compare(a.IP, b.IP) })
 	for index, port := range requirements.Ports {
 		requirements.Ports[index].Tenant, requirements.Ports[index].IsUnfiltered = tenants[port.Slot], isUnfiltered[port.Slot]
+		requirements.Ports[index].HasMetadata = hasMetadata[port.Slot]
 	}
+	requirements.MetadataClients = vswitch.NewMetadataClients(metadataSources, identityParts)
 	slices.SortFunc(requirements.Ports, func(a, b vswitch.LocalPort) int { return cmp.Compare(a.Slot, b.Slot) })
 	return requirements
 }

@@ -17,6 +17,7 @@ type switchOptions struct {
 	kind           string
 	ovs            ovs.Config
 	bridgeMappings []string
+	metadata       metadataOptions
 }
 
 func addSwitchFlags(flags *pflag.FlagSet) *switchOptions {
@@ -26,6 +27,7 @@ func addSwitchFlags(flags *pflag.FlagSet) *switchOptions {
 	flags.StringVar(&options.ovs.RunDirectory, "ovs-run-directory", ovs.DefaultRunDirectory, "directory of the Open vSwitch sockets")
 	flags.StringVar(&options.ovs.DatapathType, "datapath-type", "system", "datapath of a bridge that the agent creates: system (kernel) or netdev")
 	flags.StringSliceVar(&options.bridgeMappings, "bridge-mappings", nil, "PHYSICAL_NETWORK:BRIDGE pairs: the existing bridges that lead to provider networks")
+	options.metadata.addFlags(flags)
 	return options
 }
 
@@ -49,6 +51,9 @@ func (o *switchOptions) openSwitch(ctx context.Context, runtimeDirectory, stateD
 		config.BridgeMappings, err = ovs.ParseBridgeMappings(o.bridgeMappings, config.Bridge)
 		if err != nil {
 			return nil, nil, newExitError(exitInvalid, "--bridge-mappings: %w", err)
+		}
+		if config.Metadata, err = o.metadata.loadConfig(); err != nil {
+			return nil, nil, err
 		}
 		bridge, err := ovs.Open(ctx, config)
 		if err != nil {

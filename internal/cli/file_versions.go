@@ -158,6 +158,9 @@ func isSameResource(written, stored *holdfastv1.Resource) bool {
 	written.Version = stored.Version
 	if port := written.GetPort(); port != nil {
 		port.Mac = normalizeMAC(port.Mac)
+		if port.Bandwidth.SizeVT() == 0 {
+			port.Bandwidth = nil
+		}
 		isListed := map[string]bool{}
 		port.SecurityGroups = slices.DeleteFunc(port.SecurityGroups, func(group string) (isRepeated bool) {
 			isRepeated, isListed[group] = isListed[group], true

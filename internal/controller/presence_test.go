@@ -83,7 +83,7 @@ func TestJSONRequestsNameUnknownFieldsAndUnsupportedFeatures(t *testing.T) {
 	for resource, expected := range map[string]string{
 		`"load_balancer": {"id": "a"}`:                       "does not support load balancers",
 		`"router": {"id": "a", "enableSnat": true}`:          "use the gateway of a router",
-		`"network": {"id": "a", "metadata_service": null}`:   "does not support a metadata service",
+		`"network": {"id": "a", "metadata_service": null}`:   `unknown field \"metadata_service\"`,
 		`"network": {"id": "a", "ipv6_ra_mode": "slaac"}`:    "does not support IPv6",
 		`"network": {"dhcp": {"routes": [{"nexthop": ""}]}}`: `operations[0]: put: network: dhcp: routes[0]: unknown field \"nexthop\": expected one of destination, next_hop`,
 	} {

@@ -67,9 +67,14 @@ const (
 	KindGatewayRoute     Kind = 0x18
 	KindLocalGateway     Kind = 0x19
 	KindGatewayZone      Kind = 0x1a
+	KindPortDisabled     Kind = 0x1b
+	KindPortBandwidth    Kind = 0x1c
+	KindPortMetadata     Kind = 0x1d
+	KindMetadataSource   Kind = 0x1e
+	KindMetadataIdentity Kind = 0x1f
 
 	firstEscapedKind Kind = 0x10
-	escapedKindLimit Kind = 0x1b
+	escapedKindLimit Kind = 0x20
 )
 
 // The wide kinds are escaped too. Their keys include an IPv6 address, and from firstWideValueKind on so do their values.

@@ -57,6 +57,7 @@ var features = []*feature{
 	&gatewayFeature, &localGatewayFeature,
 	&peerOwnerFeature,
 	&publicAddressFeature,
+	&metadataFeature, &portLimitFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

@@ -76,6 +76,7 @@ const (
 	fieldDestination
 	fieldOrigin
 	fieldDelivering
+	fieldMetered
 
 	// FieldCount is the number of fields.
 	FieldCount
@@ -178,6 +179,7 @@ var fields = [FieldCount]fieldDeclaration{
 	fieldDestination: {parent: registerFlags, offset: 16, width: 4},
 	fieldOrigin:      {parent: registerFlags, offset: 20, width: 4},
 	fieldDelivering:  {parent: registerFlags, offset: 24, width: 4},
+	fieldMetered:     {parent: registerFlags, offset: 28, width: 2},
 }
 
 // Values of FieldEthType, FieldVLAN, FieldARPOperation, FieldFragment, FieldProtocol and FieldICMPType.

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
@@ -21,22 +22,68 @@ const (
 	meterBaseAgent     = 0
 	meterBaseARP       = 100000
 	meterBaseBroadcast = 200000
+	meterBaseMetadata  = 300000
+	meterBaseEgress    = 400000
+	meterBaseIngress   = 500000
 )
 
 // ListPortMeters returns the meters that the flows of the port in slot can use.
-func ListPortMeters(slot uint16) []Meter {
-	return []Meter{{meterBaseAgent + uint32(slot)}, {meterBaseARP + uint32(slot)}, {meterBaseBroadcast + uint32(slot)}}
+func ListPortMeters(slot uint16) (meters []Meter) {
+	for _, base := range [...]uint32{meterBaseAgent, meterBaseARP, meterBaseBroadcast, meterBaseMetadata, meterBaseEgress, meterBaseIngress} {
+		meters = append(meters, Meter{base + uint32(slot)})
+	}
+	return meters
 }
 
 // IsReserved reports whether a flow of this package can use the meter.
 func (m Meter) IsReserved() bool {
 	slot := m.ID % meterBaseARP
-	return m.ID <= entry.MaxSlot+SharedMeterCount || m.ID <= meterBaseBroadcast+entry.MaxSlot && slot >= 1 && slot <= entry.MaxSlot
+	return m.ID <= entry.MaxSlot+SharedMeterCount || m.ID <= meterBaseIngress+entry.MaxSlot && slot >= 1 && slot <= entry.MaxSlot
 }
 
-// GetLimit returns the packets per second and the burst size of the meter.
-func (m Meter) GetLimit() (rate, burst uint32) {
+// LimitsBandwidth reports whether the meter counts kilobits instead of packets.
+func (m Meter) LimitsBandwidth() bool { return m.ID > meterBaseEgress && m.IsReserved() }
+
+// HasMeters reports whether a flow of the table can use a meter.
+func (t Table) HasMeters() bool { return t == TableAgent || t == TablePortSecurity || t == TableOutput }
+
+// Bandwidth follows a Meter that LimitsBandwidth, and states its configuration. It does nothing (NXAST_NOTE).
+type Bandwidth struct{ Kbps, BurstKbit uint32 }
+
+var codeNote = declareAction(niciraAction+8, func(e *encodedAction) Action { return Bandwidth{wire.Uint32(e[10:]), wire.Uint32(e[14:])} })
+
+func (b Bandwidth) appendText(text []byte) []byte {
+	const headerLength = 10
+	return append(text, "note:"+strings.ReplaceAll(fmt.Sprintf("% x", AppendActions(nil, []Action{b})[headerLength:]), " ", ".")...)
+}
+
+func (b Bandwidth) appendWire(buffer []byte) []byte {
+	return wire.AppendUint32(wire.AppendUint32(codeNote.appendHeader(buffer), b.Kbps), b.BurstKbit)
+}
+
+// MeterConfig is a meter with its Bandwidth, which is zero unless it LimitsBandwidth.
+type MeterConfig struct {
+	Meter
+	Bandwidth
+}
+
+// DecodeMeterConfig is DecodeMeter with the Bandwidth that follows.
+func DecodeMeterConfig(instructions []byte) (config MeterConfig, found bool) {
+	if config.Meter, found = DecodeMeter(instructions); config.LimitsBandwidth() {
+		if actions := DecodeInstructions(instructions); len(actions) > 1 {
+			config.Bandwidth, _ = actions[1].(Bandwidth)
+		}
+	}
+	return config, found
+}
+
+// GetLimit returns the packets or kilobits per second, and the burst size.
+func (m MeterConfig) GetLimit() (rate, burst uint32) {
 	switch {
+	case m.LimitsBandwidth():
+		return m.Kbps, m.BurstKbit
+	case m.ID > meterBaseMetadata:
+		return 2000, 2000
 	case m.ID <= entry.MaxSlot || m.ID > meterBaseBroadcast:
 		return 50, 100
 	case m.ID == meterGatewayMessage:

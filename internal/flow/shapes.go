@@ -136,6 +136,14 @@ const (
 	shapeKeptReplyDestination
 	shapeProviderVirtualARP
 	shapeProviderVirtualAddress
+	shapeMetadataRequest
+	shapeMetadataDrop
+	shapeMetadataARP
+	shapeMetadataReply
+	shapeMetadataDelivery
+	shapePortDisabled
+	shapeEgressLimit
+	shapeIngressLimit
 )
 
 // The wide shapes. Those from wideShapeLimit on are in unpacked_flags.go.

@@ -43,6 +43,7 @@ const (
 	TableResolved       Table = 55
 	TableFragmentMTU    Table = 56
 	TableLocalSwitch    Table = 60
+	TableMetadataReply  Table = 61
 	TableRemoteSwitch   Table = 65
 	TableCopy           Table = 66
 	TablePhysicalSource Table = 67
@@ -93,6 +94,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableResolved:       {"ARP reply and router output", "the destination network has no router interface"},
 	TableFragmentMTU:    {"floating IP: fragment length", "the lookup failed"},
 	TableLocalSwitch:    {"local switching", "no local port of the tunnel packet's network has the destination MAC"},
+	TableMetadataReply:  {"metadata reply", "the port has no metadata service"},
 	TableRemoteSwitch:   {"remote switching", "no bound port of the network has the destination MAC, or it is multicast or broadcast"},
 	TableOutput:         {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
 	TableInputMark:      {"input mark", "the agent has not marked the input interface"},
@@ -151,7 +153,7 @@ const (
 	RegisterOwner = FieldRegister8
 	// RegisterMark is the ct_mark that the connection must have: the current owners of its source and destination.
 	RegisterMark = FieldRegister9
-	// registerFlags holds the five subfields below. Its bits 28 to 31 are free.
+	// registerFlags holds the subfields below. Its bits 30 and 31 are free.
 	registerFlags = FieldRegister10
 	// RegisterLookup is 0 unless TableNeighbors runs as a subroutine.
 	RegisterLookup = FieldRegister11
@@ -169,6 +171,8 @@ const (
 	RegisterOrigin = fieldOrigin
 	// RegisterDelivering is 1 once the packet is about to leave through a port with address pairs.
 	RegisterDelivering = fieldDelivering
+	// registerMetered says which bandwidth limit the packet has passed last. It needs entry.OptionPackedFlags.
+	registerMetered = fieldMetered
 )
 
 // Values of RegisterLookup.

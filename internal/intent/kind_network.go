@@ -3,6 +3,7 @@ package intent
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -134,6 +135,7 @@ func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
 	p.checkIPv6MTU(field{name: "mtu"}, network.MTU, network)
 	network.DHCP, network.Provider = p.parseDHCP("dhcp", source.Dhcp, network), p.parseProvider(source.Provider)
 	network.Subnets = p.parseSubnets(source.Subnets, network)
+	p.parseMetadataService(source, network)
 	network.IsShared = source.Shared
 	if network.IsShared {
 		p.beginExtension("shared", true)
@@ -145,6 +147,7 @@ func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
 	network := &holdfastv1.Network{Id: n.ID, Tenant: s.GetTenantName(n.Tenant), Dhcp: n.DHCP.export(), Provider: n.Provider.export(), Shared: n.IsShared, Labels: n.Labels.toMap()}
 	network.Mtu, network.Subnets = uint32(n.MTU), n.exportSubnets()
 	network.Cidrs = mergeFamilies(convertItems(n.CIDRs, entry.Prefix.String), &n.GetIPv6().CIDRs, entry.IPv6Prefix.String)
+	n.exportMetadataService(network)
 	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: network}}
 }
 
@@ -189,6 +192,11 @@ func (t *transaction) refreshNetworkReferrers(current *operation) *Error {
 	}
 	if err := t.refreshGatewayMTUs(network, old); err != nil {
 		return err
+	}
+	if old != nil && network != nil && old.GetMetadataIP() != network.GetMetadataIP() {
+		if err := t.refreshReferrers(network, KindPort, "metadata", strconv.FormatBool(network.HasMetadata)); err != nil {
+			return err
+		}
 	}
 	return t.refreshAfterTenantChange(current)
 }

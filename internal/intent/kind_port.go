@@ -80,13 +80,16 @@ type PortExtension struct {
 	SlotVersion uint64
 	// IPv6, of FeatureVersion5, is nil without an IPv6 address or pair. IPs and Pairs have only IPv4.
 	IPv6 *PortIPv6
+	PortSettings
 }
 
 func (e *PortExtension) isUsed() bool {
 	return e.IsSecurityDisabled || e.IsInProvider || len(e.Pairs)+len(e.Translations) > 0 || e.NetworkTenant|e.Target.Hypervisor != 0 || e.hasVersion5Fields()
 }
 
-func (e *PortExtension) hasVersion5Fields() bool { return e.SlotVersion != 0 || e.IPv6 != nil }
+func (e *PortExtension) hasVersion5Fields() bool {
+	return e.SlotVersion != 0 || e.IPv6 != nil || e.hasSettings()
+}
 
 // newPort puts the elements of typical lists into the port's own allocation.
 func newPort() *Port {
@@ -139,6 +142,7 @@ func (p *Port) visitFields(v fieldVisitor) {
 				p.IPv6.visitFields(v)
 			}
 			visitVarint(v, &p.SlotVersion)
+			p.visitSettings(v)
 		}
 	}
 }
@@ -167,6 +171,7 @@ func (p *parser) parsePort(source *holdfastv1.Port) *Port {
 	}
 	p.parsePortSecurity(source, port)
 	p.checkMigrationTarget(source)
+	p.parsePortSettings(source, port)
 	if source.Tenant != "" {
 		p.beginExtension("tenant", source.Tenant)
 		p.checkName(field{name: "tenant"}, source.Tenant)
@@ -185,6 +190,7 @@ func (p *Port) export(s *Snapshot) *holdfastv1.Resource {
 		AllowedAddressPairs: p.exportPairs(), PortSecurityDisabled: p.IsSecurityDisabled,
 		MigrationTarget: s.GetID(KindHypervisor, p.Target.Hypervisor),
 	}
+	p.exportSettings(port)
 	if statesTenant(p) {
 		port.Tenant = s.GetTenantName(p.Tenant)
 	}
@@ -245,7 +251,7 @@ func scanPortTargets(resource Resource, yield func(Kind, uint32) bool) {
 
 // countEntries does not depend on the binding, so a quota never prevents a migration.
 func (p *Port) countEntries() int {
-	return 1 + p.countNeighbors() + p.countPairEntries() + len(p.Groups)*(1+2*max(1, p.countMembers()))
+	return 1 + p.countNeighbors() + p.countSettingEntries() + p.countPairEntries() + len(p.Groups)*(1+2*max(1, p.countMembers()))
 }
 
 func (p *Port) changesDependencies(other Resource) bool {
@@ -332,6 +338,7 @@ func (p *Port) addToIndexes(t *transaction, current *operation) *Error {
 	if err := t.assignPortTenant(p, network, current.source.GetPort().Tenant != ""); err != nil {
 		return err
 	}
+	t.copyMetadataService(p, network)
 	p.IsInProvider = network.Provider != nil && t.GetFeatureVersion() >= FeatureVersion4
 	groups, target := splitPortReferences(current.references)
 	t.renewSlots(p, current)

@@ -19,6 +19,7 @@ type NetworkLayout struct {
 	Subnets []Subnet
 	// IPv6 is nil without an IPv6 CIDR. The network's other lists have only IPv4.
 	IPv6 *NetworkIPv6
+	MetadataService
 }
 
 // Subnet replaces the network's DHCP for one of its CIDRs. A nil DHCP disables it there.
@@ -27,13 +28,16 @@ type Subnet struct {
 	DHCP *DHCP
 }
 
-func (l *NetworkLayout) hasLayout() bool { return l.MTU != 0 || len(l.Subnets) > 0 || l.IPv6 != nil }
+func (l *NetworkLayout) hasLayout() bool {
+	return l.MTU != 0 || len(l.Subnets) > 0 || l.IPv6 != nil || l.HasMetadata
+}
 
 func (l *NetworkLayout) visitFields(v fieldVisitor) {
 	visitVarint(v, &l.MTU)
 	if visitPresence(v, &l.IPv6) {
 		l.IPv6.visitFields(v)
 	}
+	l.visitMetadataFields(v)
 	for i := range visitLength(v, &l.Subnets) {
 		v.visitPrefix(&l.Subnets[i].CIDR)
 		if visitPresence(v, &l.Subnets[i].DHCP) {

@@ -79,7 +79,7 @@ var invalidFiles = map[string]string{
 	"network:":                                                  "f.json:1: no resource",
 	"operations: [{}]":                                          "no resource",
 	"load_balancer: {id: a}":                                    `f.json:1: field "load_balancer": Holdfast does not support load balancers`,
-	"network: {id: a, metadataService: true}":                   `network "a": field "metadataService": Holdfast does not support a metadata service`,
+	"network: {id: a, metadataService: true}":                   `network "a": unknown field "metadataService"`,
 	"netwrk: {}":                                                `unknown field "netwrk"`,
 	"text":                                                      `expected a resource, an operation or a request, found "text"`,
 	"port: &a {<<: *a}":                                         "aliases expand to more than 16 levels",

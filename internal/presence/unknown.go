@@ -11,7 +11,7 @@ const sourceNAT = "source NAT under that name; use the gateway of a router"
 
 // unsupportedFeatures is keyed by the names that other network controllers use, as GetUnsupportedFeature normalizes them.
 var unsupportedFeatures = map[string]string{
-	"loadbalancer": "load balancers", "metadataservice": "a metadata service", "metadata": "a metadata service; for annotations use labels",
+	"loadbalancer": "load balancers", "metadata": "annotations in metadata; use labels",
 	"snat": sourceNAT, "enablesnat": sourceNAT, "natgateway": sourceNAT, "externalgateway": sourceNAT, "externalgatewayinfo": sourceNAT,
 	"ipv6": "IPv6", "ipv6addressmode": "IPv6", "ipv6ramode": "IPv6",
 }

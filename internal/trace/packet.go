@@ -124,6 +124,7 @@ func (p Packet) parseFields() flow.Values {
 		fields[flow.FieldICMPType].Low = icmpTypes[p.ICMP]
 		fields[flow.FieldUDPSource].Low = uint64(p.SourcePort)
 		fields[flow.FieldUDPDestination].Low = uint64(p.DestinationPort)
+		fields[flow.FieldTCPDestination].Low = uint64(p.DestinationPort)
 	case flow.EthTypeARP:
 		fields[flow.FieldARPOperation].Low = uint64(p.ARPOperation)
 		fields[flow.FieldARPSenderIP].Low = uint64(p.SourceIP)

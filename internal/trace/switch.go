@@ -29,10 +29,12 @@ const (
 	Requested
 	// External means that the packet left through a flow.GetSimulatedPort.
 	External
+	// Proxied means that the packet left for the metadata proxy.
+	Proxied
 )
 
 func (v Verdict) String() string {
-	return [...]string{"dropped", "delivered", "tunneled", "answered", "passed to the agent", "sent to a physical network"}[v]
+	return [...]string{"dropped", "delivered", "tunneled", "answered", "passed to the agent", "sent to a physical network", "passed to the metadata proxy"}[v]
 }
 
 // Step is one flow that a packet matched.
@@ -147,6 +149,8 @@ func (e *execution) recordOutput(port uint32) {
 		result.Tunnel = Tunnel{entry.IP(fields[flow.FieldTunnelSource].Low), entry.IP(fields[flow.FieldTunnelDestination].Low), uint32(fields[flow.FieldTunnelID].Low)}
 	case result.Packet.ARPOperation != e.packet.ARPOperation || result.Packet.ICMP != e.packet.ICMP:
 		result.Verdict = Answered
+	case port == flow.PortMetadata:
+		result.Verdict = Proxied
 	case port > flow.PortTunnel:
 		result.Verdict = External
 	}

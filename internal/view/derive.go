@@ -316,6 +316,7 @@ func (c *derivation) addLocalPortEntries(local entry.PartitionID, port *intent.P
 	if port.IPv6 != nil {
 		c.addLocalIPv6Port(local, port, slot)
 	}
+	c.addSettingEntries(local, port, slot)
 	c.addEntry(local, entry.PortMAC{Slot: slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
 	c.addEntry(local, entry.PortNetwork{Slot: slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 	c.addEntry(local, entry.PortName{Slot: slot, Name: entry.HashPortName(port.ID)}.Encode())

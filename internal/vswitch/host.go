@@ -44,7 +44,8 @@ type Requirements struct {
 	// Ports is sorted by slot.
 	Ports []LocalPort
 	// Providers has the provider networks of the ports and of their floating IPs, by network number.
-	Providers map[uint32]entry.Provider
+	Providers       map[uint32]entry.Provider
+	MetadataClients MetadataClients
 }
 
 // LocalPort is a port that the intent binds to this hypervisor.
@@ -54,6 +55,8 @@ type LocalPort struct {
 	Tenant uint32
 	// IsUnfiltered is set without port security. Conntrack then gets only copies of the packets.
 	IsUnfiltered bool
+	// HasMetadata says that the port needs the metadata proxy.
+	HasMetadata bool
 }
 
 // Connection is a TCP or UDP entry of a port's conntrack zone. Source has opened it.

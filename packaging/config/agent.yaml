@@ -12,6 +12,9 @@ switch: ovs
 bridge: br-int
 # With OpenStack, the Neutron driver registers the hypervisor with this address.
 # tunnel_ip: 192.0.2.20
+# For the networks with metadata: Nova's API, and its metadata_proxy_shared_secret.
+# metadata_url: http://nova.example.net:8775
+# metadata_secret_file: /etc/holdfast/metadata-secret
 runtime_directory: /run/holdfast-agent
 # Read-only switch inspection, without authentication.
 listen: 127.0.0.1:7404

@@ -105,10 +105,14 @@ type Network struct {
 	// The longest IP packet, from 576 to 65535. It is the default of each dhcp.mtu, and their limit. From feature version 5.
 	Mtu uint32 `protobuf:"varint,7,opt,name=mtu,proto3" json:"mtu,omitempty"`
 	// From feature version 5.
-	Subnets       []*Subnet         `protobuf:"bytes,8,rep,name=subnets,proto3" json:"subnets,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Subnets []*Subnet `protobuf:"bytes,8,rep,name=subnets,proto3" json:"subnets,omitempty"`
+	// Each port's hypervisor passes its HTTP requests for instance metadata to the agent's --metadata-url. From feature version 5.
+	Metadata bool `protobuf:"varint,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	// The address at which guests reach that service, outside the cidrs. Empty means 169.254.169.254.
+	MetadataAddress string            `protobuf:"bytes,10,opt,name=metadata_address,json=metadataAddress,proto3" json:"metadata_address,omitempty"`
+	Labels          map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Network) Reset() {
@@ -195,6 +199,20 @@ func (x *Network) GetSubnets() []*Subnet {
 		return x.Subnets
 	}
 	return nil
+}
+
+func (x *Network) GetMetadata() bool {
+	if x != nil {
+		return x.Metadata
+	}
+	return false
+}
+
+func (x *Network) GetMetadataAddress() string {
+	if x != nil {
+		return x.MetadataAddress
+	}
+	return ""
 }
 
 func (x *Network) GetLabels() map[string]string {
@@ -422,10 +440,16 @@ type Port struct {
 	// Empty means the network's tenant. Another one needs a shared network. From feature version 3.
 	Tenant string `protobuf:"bytes,9,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// A second hypervisor on which the port works as well, for a live migration. From feature version 3.
-	MigrationTarget string            `protobuf:"bytes,10,opt,name=migration_target,json=migrationTarget,proto3" json:"migration_target,omitempty"`
-	Labels          map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	MigrationTarget string `protobuf:"bytes,10,opt,name=migration_target,json=migrationTarget,proto3" json:"migration_target,omitempty"`
+	// From feature version 5.
+	Bandwidth *Bandwidth `protobuf:"bytes,11,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
+	// The port keeps its addresses, but neither sends nor receives. From feature version 5.
+	Disabled bool `protobuf:"varint,12,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	// The X-Instance-ID of its metadata requests. Empty means the port's id. From feature version 5.
+	InstanceId    string            `protobuf:"bytes,13,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -528,11 +552,95 @@ func (x *Port) GetMigrationTarget() string {
 	return ""
 }
 
+func (x *Port) GetBandwidth() *Bandwidth {
+	if x != nil {
+		return x.Bandwidth
+	}
+	return nil
+}
+
+func (x *Port) GetDisabled() bool {
+	if x != nil {
+		return x.Disabled
+	}
+	return false
+}
+
+func (x *Port) GetInstanceId() string {
+	if x != nil {
+		return x.InstanceId
+	}
+	return ""
+}
+
 func (x *Port) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
 	}
 	return nil
+}
+
+// Limits on a port's IP packets, with their Ethernet headers. The switch drops the excess.
+type Bandwidth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the guest sends and receives, in 1,000 bits per second. 0 means no limit.
+	EgressKbps  uint32 `protobuf:"varint,1,opt,name=egress_kbps,json=egressKbps,proto3" json:"egress_kbps,omitempty"`
+	IngressKbps uint32 `protobuf:"varint,2,opt,name=ingress_kbps,json=ingressKbps,proto3" json:"ingress_kbps,omitempty"`
+	// What each direction may send at once after a pause. 0 means the amount of 0.8 s. The switch uses at least 600, and that of 10 ms.
+	BurstKbit     uint32 `protobuf:"varint,3,opt,name=burst_kbit,json=burstKbit,proto3" json:"burst_kbit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bandwidth) Reset() {
+	*x = Bandwidth{}
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bandwidth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bandwidth) ProtoMessage() {}
+
+func (x *Bandwidth) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bandwidth.ProtoReflect.Descriptor instead.
+func (*Bandwidth) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Bandwidth) GetEgressKbps() uint32 {
+	if x != nil {
+		return x.EgressKbps
+	}
+	return 0
+}
+
+func (x *Bandwidth) GetIngressKbps() uint32 {
+	if x != nil {
+		return x.IngressKbps
+	}
+	return 0
+}
+
+func (x *Bandwidth) GetBurstKbit() uint32 {
+	if x != nil {
+		return x.BurstKbit
+	}
+	return 0
 }
 
 // Addresses that a port may send from, and receives for once it has announced them with ARP or neighbor discovery.
@@ -548,7 +656,7 @@ type AddressPair struct {
 
 func (x *AddressPair) Reset() {
 	*x = AddressPair{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +668,7 @@ func (x *AddressPair) String() string {
 func (*AddressPair) ProtoMessage() {}
 
 func (x *AddressPair) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[6]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +681,7 @@ func (x *AddressPair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressPair.ProtoReflect.Descriptor instead.
 func (*AddressPair) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{6}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddressPair) GetCidr() string {
@@ -609,7 +717,7 @@ type FloatingIP struct {
 
 func (x *FloatingIP) Reset() {
 	*x = FloatingIP{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +729,7 @@ func (x *FloatingIP) String() string {
 func (*FloatingIP) ProtoMessage() {}
 
 func (x *FloatingIP) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[7]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +742,7 @@ func (x *FloatingIP) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloatingIP.ProtoReflect.Descriptor instead.
 func (*FloatingIP) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{7}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FloatingIP) GetId() string {
@@ -691,7 +799,7 @@ type SecurityGroup struct {
 
 func (x *SecurityGroup) Reset() {
 	*x = SecurityGroup{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +811,7 @@ func (x *SecurityGroup) String() string {
 func (*SecurityGroup) ProtoMessage() {}
 
 func (x *SecurityGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[8]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +824,7 @@ func (x *SecurityGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecurityGroup.ProtoReflect.Descriptor instead.
 func (*SecurityGroup) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{8}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SecurityGroup) GetId() string {
@@ -767,7 +875,7 @@ type SecurityRule struct {
 
 func (x *SecurityRule) Reset() {
 	*x = SecurityRule{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +887,7 @@ func (x *SecurityRule) String() string {
 func (*SecurityRule) ProtoMessage() {}
 
 func (x *SecurityRule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[9]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +900,7 @@ func (x *SecurityRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecurityRule.ProtoReflect.Descriptor instead.
 func (*SecurityRule) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{9}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SecurityRule) GetId() string {
@@ -895,7 +1003,7 @@ type Router struct {
 
 func (x *Router) Reset() {
 	*x = Router{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1015,7 @@ func (x *Router) String() string {
 func (*Router) ProtoMessage() {}
 
 func (x *Router) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1028,7 @@ func (x *Router) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Router.ProtoReflect.Descriptor instead.
 func (*Router) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{10}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Router) GetId() string {
@@ -982,7 +1090,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1102,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1115,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{11}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Gateway) GetNetwork() string {
@@ -1050,7 +1158,7 @@ type RouterInterface struct {
 
 func (x *RouterInterface) Reset() {
 	*x = RouterInterface{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1170,7 @@ func (x *RouterInterface) String() string {
 func (*RouterInterface) ProtoMessage() {}
 
 func (x *RouterInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1183,7 @@ func (x *RouterInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterInterface.ProtoReflect.Descriptor instead.
 func (*RouterInterface) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{12}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RouterInterface) GetNetwork() string {
@@ -1112,7 +1220,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1232,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1245,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{13}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Route) GetDestination() string {
@@ -1176,7 +1284,7 @@ type Resource struct {
 
 func (x *Resource) Reset() {
 	*x = Resource{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1296,7 @@ func (x *Resource) String() string {
 func (*Resource) ProtoMessage() {}
 
 func (x *Resource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1309,7 @@ func (x *Resource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resource.ProtoReflect.Descriptor instead.
 func (*Resource) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{14}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resource) GetKind() isResource_Kind {
@@ -1339,7 +1447,7 @@ type ResourceReference struct {
 
 func (x *ResourceReference) Reset() {
 	*x = ResourceReference{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1459,7 @@ func (x *ResourceReference) String() string {
 func (*ResourceReference) ProtoMessage() {}
 
 func (x *ResourceReference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1472,7 @@ func (x *ResourceReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceReference.ProtoReflect.Descriptor instead.
 func (*ResourceReference) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{15}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResourceReference) GetKind() string {
@@ -1398,7 +1506,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1518,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1531,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{16}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Operation) GetAction() isOperation_Action {
@@ -1493,7 +1601,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[17]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1613,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_resources_proto_msgTypes[17]
+	mi := &file_api_holdfast_v1_resources_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1626,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{17}
+	return file_api_holdfast_v1_resources_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ApplyRequest) GetRequestId() string {
@@ -1561,7 +1669,7 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x06labels\x18\x0e \x03(\v2#.holdfast.v1.Hypervisor.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb6\x03\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -1570,7 +1678,10 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\bprovider\x18\x05 \x01(\v2\x15.holdfast.v1.ProviderR\bprovider\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\x12\x10\n" +
 	"\x03mtu\x18\a \x01(\rR\x03mtu\x12-\n" +
-	"\asubnets\x18\b \x03(\v2\x13.holdfast.v1.SubnetR\asubnets\x128\n" +
+	"\asubnets\x18\b \x03(\v2\x13.holdfast.v1.SubnetR\asubnets\x12\x1a\n" +
+	"\bmetadata\x18\t \x01(\bR\bmetadata\x12)\n" +
+	"\x10metadata_address\x18\n" +
+	" \x01(\tR\x0fmetadataAddress\x128\n" +
 	"\x06labels\x18\x0e \x03(\v2 .holdfast.v1.Network.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1588,7 +1699,7 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"dnsServers\x12\x10\n" +
 	"\x03mtu\x18\x03 \x01(\rR\x03mtu\x12#\n" +
 	"\rlease_seconds\x18\x04 \x01(\rR\fleaseSeconds\x12*\n" +
-	"\x06routes\x18\x05 \x03(\v2\x12.holdfast.v1.RouteR\x06routes\"\xd6\x03\n" +
+	"\x06routes\x18\x05 \x03(\v2\x12.holdfast.v1.RouteR\x06routes\"\xc9\x04\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\tR\anetwork\x12\x10\n" +
@@ -1602,11 +1713,21 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x16port_security_disabled\x18\b \x01(\bR\x14portSecurityDisabled\x12\x16\n" +
 	"\x06tenant\x18\t \x01(\tR\x06tenant\x12)\n" +
 	"\x10migration_target\x18\n" +
-	" \x01(\tR\x0fmigrationTarget\x125\n" +
+	" \x01(\tR\x0fmigrationTarget\x124\n" +
+	"\tbandwidth\x18\v \x01(\v2\x16.holdfast.v1.BandwidthR\tbandwidth\x12\x1a\n" +
+	"\bdisabled\x18\f \x01(\bR\bdisabled\x12\x1f\n" +
+	"\vinstance_id\x18\r \x01(\tR\n" +
+	"instanceId\x125\n" +
 	"\x06labels\x18\x0e \x03(\v2\x1d.holdfast.v1.Port.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"n\n" +
+	"\tBandwidth\x12\x1f\n" +
+	"\vegress_kbps\x18\x01 \x01(\rR\n" +
+	"egressKbps\x12!\n" +
+	"\fingress_kbps\x18\x02 \x01(\rR\vingressKbps\x12\x1d\n" +
+	"\n" +
+	"burst_kbit\x18\x03 \x01(\rR\tburstKbit\"3\n" +
 	"\vAddressPair\x12\x12\n" +
 	"\x04cidr\x18\x01 \x01(\tR\x04cidr\x12\x10\n" +
 	"\x03mac\x18\x02 \x01(\tR\x03mac\"\xeb\x01\n" +
@@ -1718,7 +1839,7 @@ func file_api_holdfast_v1_resources_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_resources_proto_rawDescData
 }
 
-var file_api_holdfast_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_api_holdfast_v1_resources_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_holdfast_v1_resources_proto_goTypes = []any{
 	(*Hypervisor)(nil),            // 0: holdfast.v1.Hypervisor
 	(*Network)(nil),               // 1: holdfast.v1.Network
@@ -1726,60 +1847,62 @@ var file_api_holdfast_v1_resources_proto_goTypes = []any{
 	(*Provider)(nil),              // 3: holdfast.v1.Provider
 	(*DHCP)(nil),                  // 4: holdfast.v1.DHCP
 	(*Port)(nil),                  // 5: holdfast.v1.Port
-	(*AddressPair)(nil),           // 6: holdfast.v1.AddressPair
-	(*FloatingIP)(nil),            // 7: holdfast.v1.FloatingIP
-	(*SecurityGroup)(nil),         // 8: holdfast.v1.SecurityGroup
-	(*SecurityRule)(nil),          // 9: holdfast.v1.SecurityRule
-	(*Router)(nil),                // 10: holdfast.v1.Router
-	(*Gateway)(nil),               // 11: holdfast.v1.Gateway
-	(*RouterInterface)(nil),       // 12: holdfast.v1.RouterInterface
-	(*Route)(nil),                 // 13: holdfast.v1.Route
-	(*Resource)(nil),              // 14: holdfast.v1.Resource
-	(*ResourceReference)(nil),     // 15: holdfast.v1.ResourceReference
-	(*Operation)(nil),             // 16: holdfast.v1.Operation
-	(*ApplyRequest)(nil),          // 17: holdfast.v1.ApplyRequest
-	nil,                           // 18: holdfast.v1.Hypervisor.LabelsEntry
-	nil,                           // 19: holdfast.v1.Network.LabelsEntry
-	nil,                           // 20: holdfast.v1.Port.LabelsEntry
-	nil,                           // 21: holdfast.v1.FloatingIP.LabelsEntry
-	nil,                           // 22: holdfast.v1.SecurityGroup.LabelsEntry
-	nil,                           // 23: holdfast.v1.SecurityRule.LabelsEntry
-	nil,                           // 24: holdfast.v1.Router.LabelsEntry
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*Bandwidth)(nil),             // 6: holdfast.v1.Bandwidth
+	(*AddressPair)(nil),           // 7: holdfast.v1.AddressPair
+	(*FloatingIP)(nil),            // 8: holdfast.v1.FloatingIP
+	(*SecurityGroup)(nil),         // 9: holdfast.v1.SecurityGroup
+	(*SecurityRule)(nil),          // 10: holdfast.v1.SecurityRule
+	(*Router)(nil),                // 11: holdfast.v1.Router
+	(*Gateway)(nil),               // 12: holdfast.v1.Gateway
+	(*RouterInterface)(nil),       // 13: holdfast.v1.RouterInterface
+	(*Route)(nil),                 // 14: holdfast.v1.Route
+	(*Resource)(nil),              // 15: holdfast.v1.Resource
+	(*ResourceReference)(nil),     // 16: holdfast.v1.ResourceReference
+	(*Operation)(nil),             // 17: holdfast.v1.Operation
+	(*ApplyRequest)(nil),          // 18: holdfast.v1.ApplyRequest
+	nil,                           // 19: holdfast.v1.Hypervisor.LabelsEntry
+	nil,                           // 20: holdfast.v1.Network.LabelsEntry
+	nil,                           // 21: holdfast.v1.Port.LabelsEntry
+	nil,                           // 22: holdfast.v1.FloatingIP.LabelsEntry
+	nil,                           // 23: holdfast.v1.SecurityGroup.LabelsEntry
+	nil,                           // 24: holdfast.v1.SecurityRule.LabelsEntry
+	nil,                           // 25: holdfast.v1.Router.LabelsEntry
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
 }
 var file_api_holdfast_v1_resources_proto_depIdxs = []int32{
-	18, // 0: holdfast.v1.Hypervisor.labels:type_name -> holdfast.v1.Hypervisor.LabelsEntry
+	19, // 0: holdfast.v1.Hypervisor.labels:type_name -> holdfast.v1.Hypervisor.LabelsEntry
 	4,  // 1: holdfast.v1.Network.dhcp:type_name -> holdfast.v1.DHCP
 	3,  // 2: holdfast.v1.Network.provider:type_name -> holdfast.v1.Provider
 	2,  // 3: holdfast.v1.Network.subnets:type_name -> holdfast.v1.Subnet
-	19, // 4: holdfast.v1.Network.labels:type_name -> holdfast.v1.Network.LabelsEntry
+	20, // 4: holdfast.v1.Network.labels:type_name -> holdfast.v1.Network.LabelsEntry
 	4,  // 5: holdfast.v1.Subnet.dhcp:type_name -> holdfast.v1.DHCP
-	13, // 6: holdfast.v1.DHCP.routes:type_name -> holdfast.v1.Route
-	6,  // 7: holdfast.v1.Port.allowed_address_pairs:type_name -> holdfast.v1.AddressPair
-	20, // 8: holdfast.v1.Port.labels:type_name -> holdfast.v1.Port.LabelsEntry
-	21, // 9: holdfast.v1.FloatingIP.labels:type_name -> holdfast.v1.FloatingIP.LabelsEntry
-	22, // 10: holdfast.v1.SecurityGroup.labels:type_name -> holdfast.v1.SecurityGroup.LabelsEntry
-	23, // 11: holdfast.v1.SecurityRule.labels:type_name -> holdfast.v1.SecurityRule.LabelsEntry
-	12, // 12: holdfast.v1.Router.interfaces:type_name -> holdfast.v1.RouterInterface
-	13, // 13: holdfast.v1.Router.routes:type_name -> holdfast.v1.Route
-	11, // 14: holdfast.v1.Router.gateway:type_name -> holdfast.v1.Gateway
-	24, // 15: holdfast.v1.Router.labels:type_name -> holdfast.v1.Router.LabelsEntry
-	0,  // 16: holdfast.v1.Resource.hypervisor:type_name -> holdfast.v1.Hypervisor
-	1,  // 17: holdfast.v1.Resource.network:type_name -> holdfast.v1.Network
-	5,  // 18: holdfast.v1.Resource.port:type_name -> holdfast.v1.Port
-	8,  // 19: holdfast.v1.Resource.security_group:type_name -> holdfast.v1.SecurityGroup
-	9,  // 20: holdfast.v1.Resource.security_rule:type_name -> holdfast.v1.SecurityRule
-	10, // 21: holdfast.v1.Resource.router:type_name -> holdfast.v1.Router
-	7,  // 22: holdfast.v1.Resource.floating_ip:type_name -> holdfast.v1.FloatingIP
-	14, // 23: holdfast.v1.Operation.put:type_name -> holdfast.v1.Resource
-	15, // 24: holdfast.v1.Operation.delete:type_name -> holdfast.v1.ResourceReference
-	16, // 25: holdfast.v1.ApplyRequest.operations:type_name -> holdfast.v1.Operation
-	25, // 26: holdfast.v1.ApplyRequest.issued_at:type_name -> google.protobuf.Timestamp
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	14, // 6: holdfast.v1.DHCP.routes:type_name -> holdfast.v1.Route
+	7,  // 7: holdfast.v1.Port.allowed_address_pairs:type_name -> holdfast.v1.AddressPair
+	6,  // 8: holdfast.v1.Port.bandwidth:type_name -> holdfast.v1.Bandwidth
+	21, // 9: holdfast.v1.Port.labels:type_name -> holdfast.v1.Port.LabelsEntry
+	22, // 10: holdfast.v1.FloatingIP.labels:type_name -> holdfast.v1.FloatingIP.LabelsEntry
+	23, // 11: holdfast.v1.SecurityGroup.labels:type_name -> holdfast.v1.SecurityGroup.LabelsEntry
+	24, // 12: holdfast.v1.SecurityRule.labels:type_name -> holdfast.v1.SecurityRule.LabelsEntry
+	13, // 13: holdfast.v1.Router.interfaces:type_name -> holdfast.v1.RouterInterface
+	14, // 14: holdfast.v1.Router.routes:type_name -> holdfast.v1.Route
+	12, // 15: holdfast.v1.Router.gateway:type_name -> holdfast.v1.Gateway
+	25, // 16: holdfast.v1.Router.labels:type_name -> holdfast.v1.Router.LabelsEntry
+	0,  // 17: holdfast.v1.Resource.hypervisor:type_name -> holdfast.v1.Hypervisor
+	1,  // 18: holdfast.v1.Resource.network:type_name -> holdfast.v1.Network
+	5,  // 19: holdfast.v1.Resource.port:type_name -> holdfast.v1.Port
+	9,  // 20: holdfast.v1.Resource.security_group:type_name -> holdfast.v1.SecurityGroup
+	10, // 21: holdfast.v1.Resource.security_rule:type_name -> holdfast.v1.SecurityRule
+	11, // 22: holdfast.v1.Resource.router:type_name -> holdfast.v1.Router
+	8,  // 23: holdfast.v1.Resource.floating_ip:type_name -> holdfast.v1.FloatingIP
+	15, // 24: holdfast.v1.Operation.put:type_name -> holdfast.v1.Resource
+	16, // 25: holdfast.v1.Operation.delete:type_name -> holdfast.v1.ResourceReference
+	17, // 26: holdfast.v1.ApplyRequest.operations:type_name -> holdfast.v1.Operation
+	26, // 27: holdfast.v1.ApplyRequest.issued_at:type_name -> google.protobuf.Timestamp
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_resources_proto_init() }
@@ -1787,8 +1910,8 @@ func file_api_holdfast_v1_resources_proto_init() {
 	if File_api_holdfast_v1_resources_proto != nil {
 		return
 	}
-	file_api_holdfast_v1_resources_proto_msgTypes[9].OneofWrappers = []any{}
-	file_api_holdfast_v1_resources_proto_msgTypes[14].OneofWrappers = []any{
+	file_api_holdfast_v1_resources_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_holdfast_v1_resources_proto_msgTypes[15].OneofWrappers = []any{
 		(*Resource_Hypervisor)(nil),
 		(*Resource_Network)(nil),
 		(*Resource_Port)(nil),
@@ -1797,7 +1920,7 @@ func file_api_holdfast_v1_resources_proto_init() {
 		(*Resource_Router)(nil),
 		(*Resource_FloatingIp)(nil),
 	}
-	file_api_holdfast_v1_resources_proto_msgTypes[16].OneofWrappers = []any{
+	file_api_holdfast_v1_resources_proto_msgTypes[17].OneofWrappers = []any{
 		(*Operation_Put)(nil),
 		(*Operation_Delete)(nil),
 	}
@@ -1807,7 +1930,7 @@ func file_api_holdfast_v1_resources_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_resources_proto_rawDesc), len(file_api_holdfast_v1_resources_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -254,6 +254,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 			}.Encode())
 		}
 		emitLocalServiceEntries(port, hasVersion4Flows, emit)
+		emitSettingEntries(port, emit)
 		if featureVersion >= intent.FeatureVersion2 {
 			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3, IsForeign: foreignTenant != 0, IsInProvider: port.IsInProvider, HasVersion4Flows: hasVersion4Flows}.Encode())
 		}

@@ -82,6 +82,7 @@ func (t *tracer) traceHypervisor(hypervisor string) {
 		case len(sender.Ips) == 0 || len(target.Ips) == 0:
 		case sameTenant && peerCount < peersPerHypervisor && (sender != target || peerCount == 0):
 			peerCount++
+			t.traceMetadata(sender)
 			t.tracePair(sender, target)
 		case !sameTenant && crossTenantCount < crossTenantPortsPerHypervisor:
 			crossTenantCount++
@@ -230,10 +231,15 @@ func (t *tracer) sendPacket(sender *holdfastv1.Port, packet trace.Packet) (resul
 		return result, ""
 	}
 	t.deliveredCount++
+	return result, cmp.Or(t.findLocalPort(hypervisor, result.Port), "an unused slot")
+}
+
+// findLocalPort returns the ID of the port with an OpenFlow port number, or "".
+func (t *tracer) findLocalPort(hypervisor string, number uint32) string {
 	if registered := t.snapshot.FindResource(intent.KindHypervisor, hypervisor); registered != nil {
-		receiver = t.snapshot.GetPortIDBySlot(registered.GetMetadata().Number, uint16(result.Port))
+		return t.snapshot.GetPortIDBySlot(registered.GetMetadata().Number, uint16(number))
 	}
-	return result, cmp.Or(receiver, "an unused slot")
+	return ""
 }
 
 func (t *tracer) getSwitch(hypervisor string) *trace.Switch {

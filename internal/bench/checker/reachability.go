@@ -142,7 +142,7 @@ func (r *reachability) forwardPacket(sender *holdfastv1.Port, packet trace.Packe
 			return (port != sender || port.MigrationTarget != "" && r.networks[port.Network].GetProvider() == nil) && r.getNetworkMAC(port) == packet.DestinationMAC
 		})
 	}
-	if receiver.GetHypervisor() == "" || r.isForeign(receiver) && !hasIP(receiver, packet.DestinationIP) {
+	if receiver.GetHypervisor() == "" || receiver.Disabled || r.isForeign(receiver) && !hasIP(receiver, packet.DestinationIP) {
 		return nil
 	}
 	return receiver
@@ -211,6 +211,9 @@ func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, rem
 
 // resolveAddress returns the MAC with which an ARP request of sender for target is answered, or 0.
 func (r *reachability) resolveAddress(sender *holdfastv1.Port, target entry.IP) entry.MAC {
+	if sender.Disabled {
+		return 0
+	}
 	for _, attachment := range r.routers[sender.Network].GetInterfaces() {
 		if attachment.Network == sender.Network && parseIP(attachment.Ip) == target {
 			return parseMAC(attachment.Mac)

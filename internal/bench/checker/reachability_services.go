@@ -20,6 +20,9 @@ func hasPair(port *holdfastv1.Port, ip entry.IP, minPrefixLength int) bool {
 
 // maySend applies port security.
 func maySend(port *holdfastv1.Port, packet trace.Packet) bool {
+	if port.Disabled {
+		return false
+	}
 	return port.PortSecurityDisabled || packet.SourceMAC == parseMAC(port.Mac) && hasIP(port, packet.SourceIP) ||
 		slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool {
 			return packet.SourceMAC == parseMAC(cmp.Or(pair.Mac, port.Mac)) && parsePrefix(pair.Cidr).Contains(packet.SourceIP.Addr())

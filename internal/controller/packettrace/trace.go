@@ -108,6 +108,10 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 		} else if last.Request == flow.RequestResolve {
 			response.Verdict, response.Reason = "unknown", virtualIPReason
 		}
+	case trace.Proxied:
+		identity := source.GetMetadataIdentity()
+		response.Verdict, response.Reason = "answered", fmt.Sprintf("The agent of %s passes the request to the metadata API, for instance %s of tenant %s.",
+			lastHop.hypervisor.ID, identity.InstanceID, identity.Tenant)
 	case trace.Delivered:
 		response.Verdict, response.DeliveredPort = "delivered", snapshot.GetPortIDBySlot(lastHop.hypervisor.Number, uint16(last.Port))
 		response.Reason = fmt.Sprintf("Port %s on %s receives the packet.", response.DeliveredPort, lastHop.hypervisor.ID)
@@ -140,6 +144,12 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 func resolveFirstHop(snapshot *intent.Snapshot, source *intent.Port, destination entry.IP) (mac entry.MAC, dropReason string) {
 	if source.Hypervisor == 0 {
 		return 0, fmt.Sprintf("Port %s is not bound to a hypervisor.", source.ID)
+	}
+	if source.IsDisabled {
+		return 0, fmt.Sprintf("Port %s is disabled.", source.ID)
+	}
+	if source.MetadataIP != 0 && destination == source.MetadataIP {
+		return entry.MetadataServiceMAC, ""
 	}
 	network := snapshot.FindResource(intent.KindNetwork, snapshot.GetID(intent.KindNetwork, source.Network)).(*intent.Network)
 	nextHop, found := chooseNextHop(snapshot, network, getFirstIP(source), destination)
@@ -256,6 +266,13 @@ func (h *hop) explainResult(result trace.Result) *holdfastv1.TraceHop {
 // explainDrop names, for a drop by security groups, the port and the direction in which a rule is missing.
 func (h *hop) explainDrop(result trace.Result) string {
 	reason := result.Table.DropReason()
+	for _, step := range result.Steps[max(0, len(result.Steps)-1):] {
+		for _, cause := range h.explainer.ExplainStep(step) {
+			if cause.Record.Kind() == entry.KindPortDisabled || cause.Record.Kind() == entry.KindPortMetadata {
+				reason = cause.Description
+			}
+		}
+	}
 	if result.Table == flow.TableGroups {
 		port, direction := "", "egress"
 		for _, step := range result.Steps {

@@ -24,6 +24,9 @@ const (
 // ReasonPending is the reason of StatePending.
 const ReasonPending = "the switch has not confirmed the port's last change"
 
+// ReasonDisabled is that of a disabled port, once its switch has the change.
+const ReasonDisabled = "the port is disabled"
+
 // ReasonUnmapped explains protocol.Health.UnmappedNetworks.
 const ReasonUnmapped = "the physical_network of the provider network has no usable bridge in the agent's --bridge-mappings"
 
@@ -46,6 +49,7 @@ type Binding struct {
 	// Target is the port's migration target, or "".
 	Target     string
 	TargetSlot uint16
+	IsDisabled bool
 }
 
 // outcome is a state and its reason.
@@ -91,7 +95,7 @@ func FindUnusableBindings(snapshot *intent.Snapshot, hypervisor string, health *
 func newBinding(snapshot *intent.Snapshot, port *intent.Port) Binding {
 	return Binding{
 		ID: port.ID, Hypervisor: snapshot.GetID(intent.KindHypervisor, port.Hypervisor), Version: port.Version, Slot: port.Slot,
-		SlotVersion: port.SlotVersion,
+		SlotVersion: port.SlotVersion, IsDisabled: port.IsDisabled,
 		NeedsTunnel: snapshot.CountResources(intent.KindHypervisor) > 1, Network: port.Network,
 		Target: snapshot.GetID(intent.KindHypervisor, port.Target.Hypervisor), TargetSlot: port.Target.Slot,
 	}
@@ -154,6 +158,8 @@ func (b *Binding) computeState(hypervisor string, slot uint16, report Switch) (s
 		return StateUnknown, "the agent cannot write its table: " + condition.SwitchError
 	case report.Version < b.getSwitchVersion():
 		return StatePending, ReasonPending
+	case b.IsDisabled:
+		return StateDown, ReasonDisabled
 	case HasSlot(condition.Health.GetUnusableSlots(), slot):
 		return StateDown, DescribeUnusablePort(condition.Health, b.ID)
 	case slices.Contains(condition.Health.GetUnmappedNetworks(), b.Network):

@@ -44,6 +44,7 @@ func ListHypervisors() []string {
 // the transactions are valid.
 type Generator struct {
 	random, subnetRandom *rand.Rand
+	settingsSource       *rand.PCG
 	// state has all generated transactions applied, and snapshot is its latest version.
 	state    *intent.State
 	snapshot *intent.Snapshot
@@ -61,7 +62,7 @@ func NewGenerator(seed uint64) *Generator {
 
 // NewGeneratorAt is NewGenerator for a history that uses only the fields of featureVersion.
 func NewGeneratorAt(seed uint64, featureVersion uint32) *Generator {
-	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), subnetRandom: rand.New(rand.NewPCG(seed, 1)), state: intent.NewStateAt(max(featureVersion, intent.FeatureVersion2))}
+	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), subnetRandom: rand.New(rand.NewPCG(seed, 1)), settingsSource: rand.NewPCG(seed, 7), state: intent.NewStateAt(max(featureVersion, intent.FeatureVersion2))}
 }
 
 // RaiseFeatureVersion lets the later transactions use the fields of featureVersion, and returns the command that precedes them.
@@ -179,6 +180,7 @@ func (g *Generator) generateNetwork() *holdfastv1.Network {
 	}
 	if g.hasServices() {
 		g.addNetworkServices(network)
+		g.addMetadataService(network)
 	}
 	return network
 }
@@ -255,6 +257,7 @@ func (g *Generator) generatePort() *holdfastv1.Port {
 	}
 	if g.hasServices() {
 		g.addPortServices(port, network)
+		g.addPortSettings(port)
 	}
 	return port
 }

@@ -59,6 +59,9 @@ func (n *Namespace) GetPath() string {
 	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), n.file.Fd())
 }
 
+// GetDescriptor returns the file descriptor, which is valid until Close.
+func (n *Namespace) GetDescriptor() int { return int(n.file.Fd()) }
+
 // Enter calls function in the namespace. Sockets and processes that it creates stay there.
 func (n *Namespace) Enter(function func() error) error {
 	if n == nil {

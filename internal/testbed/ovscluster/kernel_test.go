@@ -16,6 +16,8 @@ func TestKernelDatapath(t *testing.T) {
 		"LiveMigration":                       testLiveMigration,
 		"MoveWithoutATarget":                  testConnectionsKeepTheirDirectionInAMoveWithoutATarget,
 		"GuestsBoot":                          testGuestsBoot,
+		"Metadata":                            testMetadata,
+		"BandwidthLimitsAndDisabledPorts":     testBandwidthLimitsAndDisabledPorts,
 		"RoutedPacketsRespectTheMTU":          testRoutedPacketsRespectTheMTU,
 		"LargeDatagram":                       testLargeDatagramKeepsThePacketConnection,
 		"FloatingIPKeepsFragments":            testFloatingIPKeepsFragments,

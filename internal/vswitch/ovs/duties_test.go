@@ -84,7 +84,7 @@ func exhaustMeters(t *testing.T, socket string) {
 	defer connection.Close()
 	capacity, err := connection.GetMeterCapacity()
 	require.NoError(t, err)
-	meters := make([]flow.Meter, capacity)
+	meters := make([]flow.MeterConfig, capacity)
 	for index := range meters {
 		meters[index].ID = uint32(index + 1)
 	}

@@ -32,6 +32,8 @@ type observation struct {
 	canTrace     bool
 	datapathType string
 	routes       routeFindings
+	// metadataDevice is that of the proxy's link, or "".
+	metadataDevice string
 }
 
 // auxiliaryTask names work that accompanies a write, and whose failure is a problem but does not fail the write.
@@ -41,7 +43,7 @@ const (
 	taskStateFile   auxiliaryTask = "save the switch's epoch and version"
 	taskZoneFile    auxiliaryTask = "save the owners of the conntrack zones"
 	taskLearnedFile auxiliaryTask = "save the learned flows"
-	taskMeters      auxiliaryTask = "limit the ports' requests to the agent"
+	taskMeters      auxiliaryTask = "limit the ports' bandwidth and their requests to the agent"
 )
 
 // reportAuxiliaryTask takes the result of each attempt.
@@ -130,13 +132,21 @@ func (s *Switch) computeHealth(o *observation, requirements vswitch.Requirements
 			health.Problems = append(health.Problems, newProblem(vswitch.ScopeSetup, "cannot %s: %s", failed, message))
 		}
 	}
-	groups := groupByPort(o.interfaces)
+	groups, metadataDefect := groupByPort(o.interfaces), s.explainMetadataDefect(o)
+	// The first write attaches the proxy, so its absence must not prevent an adoption.
+	if !s.GetState().Fence.IsPinned() && s.metadata.proxy != nil {
+		metadataDefect = ""
+	}
 	for _, port := range requirements.Ports {
 		group := groups[port.Name]
 		if group != nil {
 			health.Problems = append(health.Problems, listPortProblems(group, o.blockedPorts)...)
 		}
-		if group == nil || group[0].explainDefect(o.blockedPorts) != "" || !group[0].isMarked() || s.installedBindings != nil && s.installedBindings[port.Name] != group[0].getNumber() {
+		lacksMetadata := group != nil && port.HasMetadata && metadataDefect != ""
+		if lacksMetadata {
+			health.Problems = append(health.Problems, vswitch.Problem{Scope: vswitch.ScopePort, Port: group[0].getPortID(), Message: metadataDefect})
+		}
+		if group == nil || lacksMetadata || group[0].explainDefect(o.blockedPorts) != "" || !group[0].isMarked() || s.installedBindings != nil && s.installedBindings[port.Name] != group[0].getNumber() {
 			health.UnusableSlots = append(health.UnusableSlots, port.Slot)
 		}
 	}
@@ -181,6 +191,7 @@ func (s *Switch) getRequirements() vswitch.Requirements {
 
 // SetRequirements implements vswitch.Host.
 func (s *Switch) SetRequirements(requirements vswitch.Requirements) {
+	s.setMetadataClients(requirements.MetadataClients)
 	s.updateHealth(func() { s.requirements = requirements })
 	wait.Signal(s.maintenanceSignal)
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -38,7 +39,7 @@ func (row *interfaceRow) getNumber() uint32 {
 }
 
 func (row *interfaceRow) isBindable() bool {
-	return row.getNumber() > 0 && row.getNumber() < vswitch.TunnelPort
+	return row.getNumber() > 0 && row.getNumber() < flow.PortMetadata
 }
 
 func (row *interfaceRow) isDown() bool { return row.LinkState != nil && *row.LinkState == "down" }
@@ -142,7 +143,7 @@ func (row attachedInterface) explainDefect(blockedPorts []uint32) string {
 	case row.Name == tunnelName && *row.Number != vswitch.TunnelPort:
 		return fmt.Sprintf("interface %s has ofport %d, expected %d", row.Name, *row.Number, vswitch.TunnelPort)
 	case row.Name != tunnelName && !row.isBindable():
-		return fmt.Sprintf("interface %s has ofport %d, expected 1 to %d", row.Name, *row.Number, vswitch.TunnelPort-1)
+		return fmt.Sprintf("interface %s has ofport %d, expected 1 to %d", row.Name, *row.Number, flow.PortMetadata-1)
 	case row.lacksLinkState():
 		return fmt.Sprintf("ovs-vswitchd has not reported the link state of interface %s", row.Name)
 	case row.isDown():
@@ -183,7 +184,7 @@ func listUnknownInterfaces(interfaces []attachedInterface, ports []vswitch.Local
 	mappedBridges := slices.Collect(maps.Values(mappings))
 	for _, row := range interfaces {
 		switch {
-		case row.getNumber() == 0 || row.Name == row.bridge.Name:
+		case row.getNumber() == 0 || row.Name == row.bridge.Name || row.isMetadataDevice():
 		case row.getPortID() != "":
 			if !isKnown[entry.HashPortName(row.getPortID())] {
 				descriptions = append(descriptions, fmt.Sprintf("%s (iface-id %q)", row.Name, row.getPortID()))

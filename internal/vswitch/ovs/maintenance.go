@@ -44,7 +44,7 @@ func (s *Switch) maintainContinuously(ctx context.Context) {
 func (s *Switch) maintainHost(isComplete bool) *observation {
 	s.maintenance.mutex.Lock()
 	defer s.maintenance.mutex.Unlock()
-	observed, database, link := &observation{}, s.database.Load(), s.liveLink.Load()
+	observed, database, link := &observation{metadataDevice: s.metadata.getDevice()}, s.database.Load(), s.liveLink.Load()
 	defer s.updateHealth(func() { s.observation = observed })
 	bridge := database.getBridge()
 	if bridge == nil {
@@ -71,6 +71,12 @@ func (s *Switch) maintainHost(isComplete bool) *observation {
 			s.markInterfaces(database, bridge)); err != nil {
 			observed.addProblem(vswitch.ScopeSetup, "%v", err)
 		}
+	}
+	if link != nil && !hasOutage {
+		if err := s.maintainMetadataPort(database, bridge, isOwned); err != nil {
+			observed.addProblem(vswitch.ScopeSetup, "%v", err)
+		}
+		observed.metadataDevice = s.metadata.getDevice()
 	}
 	s.examineSettings(database, bridge, isOwned, observed)
 	if hasOutage {

@@ -18,8 +18,8 @@ func (l *link) listForeignMeters() ([]uint32, error) {
 }
 
 // selectForeignMeters takes the result of openflow.Connection.ListMeters, and modifies it.
-func selectForeignMeters(meters map[flow.Meter]bool) []uint32 {
-	maps.DeleteFunc(meters, func(meter flow.Meter, isCorrect bool) bool {
+func selectForeignMeters(meters map[flow.MeterConfig]bool) []uint32 {
+	maps.DeleteFunc(meters, func(meter flow.MeterConfig, isCorrect bool) bool {
 		return isCorrect || !meter.IsReserved()
 	})
 	var numbers []uint32
@@ -30,7 +30,7 @@ func selectForeignMeters(meters map[flow.Meter]bool) []uint32 {
 	return numbers
 }
 
-func listMeters(flows iter.Seq[openflow.Flow]) (meters []flow.Meter) {
+func listMeters(flows iter.Seq[openflow.Flow]) (meters []flow.MeterConfig) {
 	for current := range flows {
 		if meter, found := current.GetMeter(); found {
 			meters = append(meters, meter)
@@ -39,7 +39,7 @@ func listMeters(flows iter.Seq[openflow.Flow]) (meters []flow.Meter) {
 	return meters
 }
 
-func (s *Switch) reportRefusedMeters(refused []flow.Meter) {
+func (s *Switch) reportRefusedMeters(refused []flow.MeterConfig) {
 	var err error
 	if len(refused) > 0 {
 		err = errors.New("the datapath refuses meters; if ovs-vswitchd has logged a broken meter implementation, upgrade it or reboot")
@@ -55,7 +55,7 @@ func (s *Switch) addMeters(change *tableChange) error {
 		return err
 	}
 	s.reportRefusedMeters(refused)
-	isRefused := make(map[flow.Meter]bool, len(refused))
+	isRefused := make(map[flow.MeterConfig]bool, len(refused))
 	for _, meter := range refused {
 		isRefused[meter] = true
 	}
@@ -80,7 +80,7 @@ func (l *link) recordMeteredFlows(change *tableChange) {
 		clear(l.meteredFlows)
 	}
 	for _, deleted := range change.deletes {
-		if flow.Table(deleted.Table) == flow.TableAgent && !change.deletesByCookie {
+		if flow.Table(deleted.Table).HasMeters() && !change.deletesByCookie {
 			delete(l.meteredFlows, deleted.ComputeID())
 		}
 	}
@@ -99,7 +99,7 @@ func (s *Switch) repairMeters(link *link) error {
 	if err != nil {
 		return err
 	}
-	wrong := slices.DeleteFunc(listMeters(maps.Values(link.meteredFlows)), func(meter flow.Meter) bool { return isCorrect[meter] })
+	wrong := slices.DeleteFunc(listMeters(maps.Values(link.meteredFlows)), func(meter flow.MeterConfig) bool { return isCorrect[meter] })
 	refused, err := link.AddMeters(wrong)
 	if err != nil {
 		return err

@@ -105,7 +105,7 @@ func (s *Switch) findForeignEvidence(bridge *bridgeRow) (string, error) {
 			return "it has OVN's external_ids:" + key, nil
 		}
 	}
-	var meters map[flow.Meter]bool
+	var meters map[flow.MeterConfig]bool
 	var err error
 	if planProtocol(bridge) != nil {
 		meters, err = openflow.ListMetersWithoutOpenFlow14(context.Background(), s.getManagementSocket(), requestTimeout, bridge.Protocols)

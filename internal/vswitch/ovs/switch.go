@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/metadata"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -37,6 +38,8 @@ type Config struct {
 	DatapathType string
 	// BridgeMappings has the bridge of each physical network.
 	BridgeMappings map[string]string
+	// Metadata, unless nil, starts the metadata proxy.
+	Metadata *metadata.Config
 	// RunDirectory holds db.sock and the bridge's management socket.
 	RunDirectory string
 	// RuntimeDirectory holds the fence and the counters across agent restarts.
@@ -95,6 +98,7 @@ type Switch struct {
 	sequenceCheck sequenceCheck
 	lateRepairs   lateRepairs
 
+	metadata          metadataPort
 	maintenance       maintenance
 	maintenanceSignal chan struct{}
 	markMutex         sync.Mutex
@@ -150,6 +154,9 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s := &Switch{config: config, logger: logger, file: file, invalidated: make(chan struct{}, 1)}
 	s.maintenanceSignal, s.maintenance.filter.tableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
 	s.health.Store(&vswitch.Health{})
+	if config.Metadata != nil {
+		s.metadata.proxy = metadata.NewProxy(*config.Metadata, logger)
+	}
 	s.observation, s.auxiliaryErrors = &observation{}, map[auxiliaryTask]string{}
 	s.migrationSignal, s.portSignal, s.relocationSignal = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.relocationPackets = make(chan responder.Packet, relocationQueueLength)
@@ -229,6 +236,7 @@ func (s *Switch) startWorker(ctx, lifetime context.Context, follow func(ctx cont
 func (s *Switch) Close() error {
 	s.cancel()
 	s.workers.Wait()
+	s.metadata.close()
 	return s.file.Close()
 }
 

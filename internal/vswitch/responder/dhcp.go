@@ -38,6 +38,8 @@ type lease struct {
 	routes []entry.GuestRoute
 	// hasServerRoute says that the guest gets a route to flow.FallbackServerIP, for which the agent answers ARP.
 	hasServerRoute bool
+	// metadataIP, unless 0, gets a route on the link, which stays valid whatever happens to the gateway.
+	metadataIP entry.IP
 }
 
 func (l *lease) getServerIP() entry.IP { return cmp.Or(l.gateway, flow.FallbackServerIP) }
@@ -58,7 +60,7 @@ func (r *Responder) findLease(port *localPort) *lease {
 	if len(port.ips) == 0 {
 		return nil
 	}
-	found, dnsServers := &lease{ip: port.ips[0]}, map[uint8]entry.IP{}
+	found, dnsServers := &lease{ip: port.ips[0], metadataIP: port.metadataIP}, map[uint8]entry.IP{}
 	r.readPartition(entry.PartitionServices, port.network, func(record entry.Record) {
 		if subnet, isOfSubnet := record.GetSubnet(); isOfSubnet && !subnet.Contains(found.ip) {
 			return
@@ -130,6 +132,9 @@ func (l *lease) encodeRoutesWith(onLink []entry.Prefix) (encoded [][]byte) {
 	var routes []entry.GuestRoute
 	if l.hasServerRoute {
 		routes = append(routes, entry.GuestRoute{Destination: entry.Prefix{IP: flow.FallbackServerIP, Length: 32}})
+	}
+	if l.metadataIP != 0 {
+		routes = append(routes, entry.GuestRoute{Destination: entry.Prefix{IP: l.metadataIP, Length: 32}})
 	}
 	for _, prefix := range onLink {
 		routes = append(routes, entry.GuestRoute{Destination: prefix})

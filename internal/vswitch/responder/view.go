@@ -30,6 +30,8 @@ type localPort struct {
 	// ips starts with the port's first IP.
 	ips   []entry.IP
 	pairs []entry.Prefix
+	// metadataIP is 0 unless the network has metadata.
+	metadataIP entry.IP
 	// migration is zero unless the port arrives or leaves.
 	migration entry.PortMigration
 }
@@ -63,6 +65,8 @@ func (r *Responder) buildLocalView() *localView {
 			getPort(record.PortMigration().Slot).migration = record.PortMigration()
 		case entry.KindFloatingIP:
 			local.floatingIPs = append(local.floatingIPs, record.FloatingIP())
+		case entry.KindPortMetadata:
+			getPort(record.PortMetadata().Slot).metadataIP = record.PortMetadata().ServiceIP
 		case entry.KindPortName:
 			getPort(record.PortName().Slot).name = record.PortName().Name
 		case entry.KindPortMAC:

@@ -22,8 +22,8 @@ const (
 )
 
 // GetMeter returns the meter that f uses.
-func (f Flow) GetMeter() (meter flow.Meter, found bool) {
-	return flow.DecodeMeter(f.Instructions)
+func (f Flow) GetMeter() (meter flow.MeterConfig, found bool) {
+	return flow.DecodeMeterConfig(f.Instructions)
 }
 
 // RemoveMeter returns f without its meter, which it must have.
@@ -34,7 +34,7 @@ func (f Flow) RemoveMeter() Flow {
 
 // AddMeters creates meters, or corrects those that another controller has left. A bundle cannot contain that.
 // It returns those that the switch has refused.
-func (c *Connection) AddMeters(meters []flow.Meter) (refused []flow.Meter, err error) {
+func (c *Connection) AddMeters(meters []flow.MeterConfig) (refused []flow.MeterConfig, err error) {
 	const meterModFailed = 12
 	request := c.newExchange()
 	for _, meter := range meters {
@@ -45,9 +45,9 @@ func (c *Connection) AddMeters(meters []flow.Meter) (refused []flow.Meter, err e
 	err = c.runWithBarrier(request)
 	// The addition of a meter that exists is rejected too, and may hide a later rejection.
 	if rejection, ok := errors.AsType[*Error](err); ok && rejection.Type == meterModFailed {
-		var isCorrect map[flow.Meter]bool
+		var isCorrect map[flow.MeterConfig]bool
 		isCorrect, err = c.ListMeters()
-		refused = slices.DeleteFunc(slices.Clone(meters), func(meter flow.Meter) bool { return isCorrect[meter] })
+		refused = slices.DeleteFunc(slices.Clone(meters), func(meter flow.MeterConfig) bool { return isCorrect[meter] })
 	}
 	if err != nil {
 		return nil, fmt.Errorf("add meters: %w", err)
@@ -56,26 +56,33 @@ func (c *Connection) AddMeters(meters []flow.Meter) (refused []flow.Meter, err e
 }
 
 // appendMeterConfig appends what follows the command in struct ofp_meter_mod, and the length in struct ofp_meter_config.
-func appendMeterConfig(buffer []byte, meter flow.Meter) []byte {
-	const packetsWithBurst, dropBand, bandLength = 2 | 4, 1, 16
+func appendMeterConfig(buffer []byte, meter flow.MeterConfig) []byte {
+	const kilobitsWithBurst, packetsWithBurst, dropBand, bandLength = 1 | 4, 2 | 4, 1, 16
+	flags := uint16(packetsWithBurst)
+	if meter.LimitsBandwidth() {
+		flags = kilobitsWithBurst
+	}
 	rate, burst := meter.GetLimit()
-	buffer = wire.AppendUint32(wire.AppendUint16(buffer, packetsWithBurst), meter.ID)
+	buffer = wire.AppendUint32(wire.AppendUint16(buffer, flags), meter.ID)
 	return wire.AppendUint64(wire.AppendUint64(buffer, dropBand<<48|bandLength<<32|uint64(rate)), uint64(burst)<<32)
 }
 
 // ListMeters returns all meters, and whether each has the configuration that AddMeters gives it.
-func (c *Connection) ListMeters() (isCorrect map[flow.Meter]bool, err error) {
-	const allMeters, minLength = 0xffffffff, 8
+func (c *Connection) ListMeters() (isCorrect map[flow.MeterConfig]bool, err error) {
+	const allMeters, minLength, rateOffset = 0xffffffff, 8, 12
 	replies, err := c.call(typeMultipartRequest, wire.AppendUint64(newMultipartHeader(multipartMeterConfig), allMeters<<32))
-	isCorrect = map[flow.Meter]bool{}
+	isCorrect = map[flow.MeterConfig]bool{}
 	for _, body := range replies {
 		for len(body) > 0 {
 			if len(body) < minLength {
 				return nil, errTruncated
 			}
-			length, meter := int(wire.Uint16(body)), flow.Meter{ID: wire.Uint32(body[4:])}
+			length, meter := int(wire.Uint16(body)), flow.MeterConfig{Meter: flow.Meter{ID: wire.Uint32(body[4:])}}
 			if length < minLength || length > len(body) {
 				return nil, errTruncated
+			}
+			if meter.LimitsBandwidth() && length >= rateOffset+8 {
+				meter.Kbps, meter.BurstKbit = wire.Uint32(body[rateOffset:]), wire.Uint32(body[rateOffset+4:])
 			}
 			isCorrect[meter], body = bytes.Equal(body[2:length], appendMeterConfig(nil, meter)), body[length:]
 		}
@@ -85,7 +92,7 @@ func (c *Connection) ListMeters() (isCorrect map[flow.Meter]bool, err error) {
 
 // ListMetersWithoutOpenFlow14 is ListMeters for the bridge at path, whose protocols
 // lack OpenFlow 1.4. It returns nothing if they have no version with meters.
-func ListMetersWithoutOpenFlow14(ctx context.Context, path string, timeout time.Duration, protocols []string) (isCorrect map[flow.Meter]bool, err error) {
+func ListMetersWithoutOpenFlow14(ctx context.Context, path string, timeout time.Duration, protocols []string) (isCorrect map[flow.MeterConfig]bool, err error) {
 	c := &Connection{timeout: timeout}
 	switch {
 	case slices.Contains(protocols, "OpenFlow15"):

@@ -1,0 +1,35 @@
+# Instance metadata
+
+## Problem
+
+A stock cloud image gets its key and user data by HTTP from a link-local address. Nova's API believes the headers `X-Instance-ID` and `X-Tenant-ID` if the first is signed, so something on the hypervisor must know which port asked. Tenants' addresses overlap, and the request must work before any router or rule exists.
+
+## Options for the path
+
+| Option | Why not, or why |
+|---|---|
+| A namespace and a proxy for each network, as Neutron's OVN agent has | The setup follows the port's binding, which is the cause of the boot race in Neutron's bug 2036118. A host would have dozens of namespaces. Not built. |
+| Conntrack NAT to one interface | The entries count toward the port's limit, and outlive the port. Not built. |
+| A TCP stack in the agent, behind packet-in messages | Every segment passes the main thread of `ovs-vswitchd`. Not built. |
+| **Stateless translation to one veth pair** | Two flows for each IP and three for each port, written in the port's own batch. Nothing is set up per port or network. |
+
+The flows are in tables 0 and 10, and match the slot or the input port. So no other packet gets a lookup, and a network without metadata has no flow for it, not even a static one.
+
+## Who asked
+
+The translated source is `240.0.0.0/4`, the slot, and 12 bits of a hash of the port's owner, its instance and the IP's index. With the slot alone, the proxy's table and the switch would have to change at the same instant. With the hash, an answer for a former port matches no flow. For the one successor in 4,096 with the same hash, the proxy gets its table before the batch, and resets each connection whose address has changed hands.
+
+A closed socket goes on retransmitting. The proxy therefore keeps a connection until the guest has acknowledged everything, and resets it after 10 s. That also keeps unread responses within the port's limit of connections.
+
+The names travel in the view, 11 bytes to an entry, and only to the port's own hypervisors: 7 entries for a UUID and a Keystone project. The interface's `external_ids` were no alternative, because they lack the tenant. The port holds a copy of its network's setting, so changing that rewrites the network's ports.
+
+Nova looks at `X-Metadata-Provider` before the instance's headers, so the proxy copies three of the guest's headers and removes the rest.
+
+## What failed
+
+- **A killed agent's guest got "connection refused".** The kernel removes a namespace some milliseconds after its last process, and answers each SYN with a reset meanwhile. An nftables rule in that namespace now drops those resets. The guest's retransmission then reaches the next agent, after 1 s in the test.
+- **The migration test lost one request for 30 s.** I suspected the flood. It was the test guest's own Linux bridge, which had learned the service's MAC on its former link.
+
+## Limits
+
+A connection does not move with the guest, and so the proxy closes each after one request. There is no metadata over IPv6.
