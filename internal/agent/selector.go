@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -101,7 +102,7 @@ type selector struct {
 	// outageStart is set from a fault until a session has been healthy for maxBackoff.
 	outageStart, faultStart, faultEnd            instant
 	nextDial, nextHello, nextReview, nextVerdict instant
-	nextBackupReview                             instant
+	nextBackupReview, nextSecondDial             instant
 	// slowTransferCount grows with each transfer that was too slow, and falls with each
 	// sweep. helloCount counts the sessions since the last sweep.
 	slowTransferCount, helloCount int
@@ -211,6 +212,9 @@ func (s *selector) hasContact(c *contact) bool {
 func (s *selector) close(c *contact, reason error, retryAfter time.Duration) {
 	s.transport.closeContact(c, reason)
 	s.contacts = slices.DeleteFunc(s.contacts, func(other *contact) bool { return other == c })
+	if c.confirmedTime != 0 && !errors.Is(reason, errEvicted) {
+		s.delaySecondStandby()
+	}
 	if c == s.master.contact {
 		s.master.contact, s.faultStart = nil, 0
 	} else if c.backup.epoch != 0 { // Its own agents are moving now.

@@ -23,7 +23,8 @@ const duplicateAlarmDuration = time.Minute
 // session is one Hello and what follows it, on one link.
 type session struct {
 	*link
-	isLastResort bool
+	// wasBackup means that the controller was asked to be a backup, so the first Hello asks for a continuation.
+	isLastResort, wasBackup bool
 	// started is closed once the previous session has finished, and finished after this one's last write.
 	started, finished                          chan struct{}
 	background                                 sync.WaitGroup
@@ -47,7 +48,7 @@ type session struct {
 }
 
 func newSession(l *link, isLastResort bool) *session {
-	return &session{link: l, isLastResort: isLastResort, isStarting: true, started: make(chan struct{}), finished: make(chan struct{})}
+	return &session{link: l, isLastResort: isLastResort, wasBackup: l.contact.backup.epoch != 0, isStarting: true, started: make(chan struct{}), finished: make(chan struct{})}
 }
 
 // DialDatagram returns a UDP socket between the IP addresses of connection, with the same remote port.
@@ -62,7 +63,7 @@ func (s *session) start(previous *session, probe *protocol.Probe) {
 		<-previous.finished
 	}
 	s.helloTime = time.Now()
-	hello := protocol.AppendMessage(nil, s.newHello())
+	hello := protocol.AppendMessage(nil, s.newHello(s.wasBackup))
 	close(s.started)
 	s.update(func(selector *selector) {
 		selector.recordBusy()
@@ -72,14 +73,14 @@ func (s *session) start(previous *session, probe *protocol.Probe) {
 	s.sendProbe(hello, probe, true)
 }
 
-func (s *session) newHello() *protocol.Hello {
+func (s *session) newHello(isForBackup bool) *protocol.Hello {
 	a := s.agent
 	encoding := a.config.Tuning.SnapshotEncoding
 	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
 	hello.TunnelIp = uint32(a.config.TunnelIP)
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
 	hello.AcceptsDatagrams, hello.FollowsMismatch = true, a.needsFullSnapshot
-	a.table.fillHello(hello, encoding != SnapshotFull && !a.needsFullSnapshot)
+	a.table.fillHello(hello, encoding != SnapshotFull && !a.needsFullSnapshot, isForBackup)
 	return hello
 }
 
@@ -230,7 +231,9 @@ func (s *session) handleRefusal(payload []byte) error {
 	switch {
 	case refusal.Reason == protocol.Refusal_REASON_EPOCH && !s.isGranted:
 		a.expectedEpoch = refusal.Epoch
-		s.sendMessage(s.newHello())
+		fallthrough
+	case refusal.Reason == protocol.Refusal_REASON_NO_CONTINUATION && !s.isGranted:
+		s.sendMessage(s.newHello(false))
 		s.update((*selector).recordBusy)
 		return nil
 	case refusal.Reason == protocol.Refusal_REASON_SUPERSEDED:

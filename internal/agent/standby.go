@@ -12,6 +12,9 @@ const (
 	minTwoStandbyControllerCount = 4
 	// answerSpread is the time within which all live standbys report a verdict, or answer a probe.
 	answerSpread = 10 * time.Millisecond
+	// After the loss of a controller, three fifths of a fleet lack their second standby, and a handshake takes as much CPU
+	// time as 50 deltas. They spread those over secondDialSpread for each hypervisor, and at most maxSecondDialSpread.
+	secondDialSpread, maxSecondDialSpread = 2500 * time.Microsecond, 10 * time.Second
 )
 
 // getStandbyCount returns the number of connections to keep besides the master's. The
@@ -92,6 +95,12 @@ func (s *selector) maintainStandby() {
 	}
 }
 
+// delaySecondStandby follows the loss of a master or a standby.
+func (s *selector) delaySecondStandby() {
+	spread := min(time.Duration(s.hypervisorCount)*secondDialSpread, maxSecondDialSpread)
+	s.nextSecondDial = s.now + time.Duration(s.random.Uint64()%uint64(spread+1))
+}
+
 func (s *selector) dialBetterStandby() {
 	if s.now-s.master.sweepTime > s.master.getHoldDown() {
 		s.master.stallCount = 0
@@ -109,7 +118,7 @@ func (s *selector) dialBetterStandby() {
 		hasStandby := usableCount >= s.getStandbyCount() || usableCount > 0 && c.Weight == 0
 		// A held agent goes on to look for its own incarnation, which the master's may suspect.
 		mayBePinned := s.isMasterForeign() && !areDifferentClusters(c.clusterHash, s.pinnedClusterHash)
-		if hasStandby && !s.isMasterForeign() {
+		if (hasStandby || usableCount > 0 && s.now < s.nextSecondDial) && !s.isMasterForeign() {
 			return
 		}
 		if c.lastAttempt == 0 && (mayBePinned || !hasStandby && !s.isSuspected(c.Name)) && s.canDial(c) {

@@ -113,14 +113,13 @@ func (t *table) getFollower() *reconcile.Input {
 	return t.input
 }
 
-// fillHello states the version that a snapshot's history must extend, and the partitions if listsPartitions.
-func (t *table) fillHello(hello *protocol.Hello, listsPartitions bool) {
+// fillHello states the version that a snapshot's history must extend, and the partitions if listsPartitions, unless a backup needs no list.
+func (t *table) fillHello(hello *protocol.Hello, listsPartitions, isForBackup bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	hello.SwitchVersion = t.getFence().Version
-	if listsPartitions {
+	if listsPartitions && (!isForBackup || !t.requestContinuation(hello)) {
 		t.getFollower().FillHello(hello)
-		t.offerContinuation(hello)
 	}
 }
 
@@ -245,10 +244,7 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 	isInline := false
 	entryCount, err := t.input.Receive(frame, func(change *reconcile.Change) {
 		t.commit(change)
-		isInline = t.writesInline && len(change.Removed)+len(change.Added) <= maxInlineEntryCount && !t.needsSynchronize.Load()
-		if !isInline {
-			wait.Signal(t.changeSignal)
-		}
+		isInline = t.scheduleWrite(change)
 	})
 	if frame.Type == protocol.TypeDelta {
 		t.retained.discardFrames() // They remain if the backup's delta came first.
@@ -259,6 +255,15 @@ func (t *table) receive(frame protocol.Frame) (int, error) {
 		t.flushUnlessBusy()
 	}
 	return entryCount, err
+}
+
+// scheduleWrite wakes the writer for change, or reports that the caller writes it after it has released mutex.
+func (t *table) scheduleWrite(change *reconcile.Change) (isInline bool) {
+	isInline = t.writesInline && len(change.Removed)+len(change.Added) <= maxInlineEntryCount && !t.needsSynchronize.Load()
+	if !isInline {
+		wait.Signal(t.changeSignal)
+	}
+	return isInline
 }
 
 // commit adds a verified change of the input to the next write.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/reconcile"
@@ -17,9 +18,14 @@ type waitingDeltas struct {
 	size   int
 }
 
+var backupDeltaPool = sync.Pool{New: func() any { return &protocol.BackupDelta{Delta: &protocol.Delta{}} }}
+
 // handleBackupDelta also reports the switch's version to the backup, if a wait needs it.
 func (l *link) handleBackupDelta(payload []byte) error {
-	a, delta := l.agent, &protocol.BackupDelta{}
+	a, delta := l.agent, backupDeltaPool.Get().(*protocol.BackupDelta)
+	defer backupDeltaPool.Put(delta)
+	delta.Delta.Reset()
+	*delta = protocol.BackupDelta{Blocks: delta.Blocks[:0], Delta: delta.Delta}
 	if err := delta.UnmarshalVT(payload); err != nil {
 		return err
 	}
@@ -45,45 +51,49 @@ func (a *Agent) fillSwitchReport(probe *protocol.Probe) {
 	probe.DuplicateIdentity = a.hasDuplicate()
 }
 
-// receiveBackupDelta applies a delta from a standby now, or once the master's frames before it have arrived.
+// receiveBackupDelta applies a delta from a standby now, or a copy of it once the master's frames before it have arrived.
 func (t *table) receiveBackupDelta(delta *protocol.BackupDelta) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	w := &t.waiting
-	if w.size+delta.SizeVT() > maxWaitingBackupSize {
-		return // The master sends it too.
+	w, isInline := &t.waiting, false
+	// A delta that waits has failed at this version. The master sends what does not fit.
+	isHandled := len(w.deltas) == 0 && t.applyBackupDelta(delta, func(change *reconcile.Change) { isInline = t.scheduleWrite(change) })
+	if !isHandled && w.size+delta.SizeVT() <= maxWaitingBackupSize {
+		w.deltas, w.size = append(w.deltas, delta.CloneVT()), w.size+delta.SizeVT()
 	}
-	w.deltas, w.size = append(w.deltas, delta), w.size+delta.SizeVT()
-	if len(w.deltas) == 1 { // An earlier one has failed at this version.
-		t.applyWaitingDeltas()
+	t.mutex.Unlock()
+	if isInline {
+		t.flushUnlessBusy()
 	}
 }
 
-// applyWaitingDeltas requires mutex. A held table's input has no session, so it accepts none.
+// applyWaitingDeltas requires mutex.
 func (t *table) applyWaitingDeltas() {
-	for w := &t.waiting; len(w.deltas) > 0; w.deltas[0], w.deltas = nil, w.deltas[1:] {
-		delta := w.deltas[0]
-		err := t.input.ReceiveBackupDelta(delta, func(change *reconcile.Change) {
-			t.retained.addFrame(protocol.Frame{Type: protocol.TypeBlocks, Payload: delta.Blocks})
-			t.commit(change)
-			t.backupDeltaCount.Add(1)
-			wait.Signal(t.changeSignal)
-		})
-		switch {
-		case errors.Is(err, reconcile.ErrNotYet):
-			return
-		case err != nil && !errors.Is(err, reconcile.ErrObsolete):
-			t.rejectedBackupLog.Do(func() {
-				t.logger.Warn("ignoring a delta of the backup", "version", delta.GetDelta().GetVersion(), "error", err)
-			})
-		}
-		w.size -= delta.SizeVT()
+	for w := &t.waiting; len(w.deltas) > 0 && t.applyBackupDelta(w.deltas[0], func(*reconcile.Change) { wait.Signal(t.changeSignal) }); {
+		w.size -= w.deltas[0].SizeVT()
+		w.deltas[0], w.deltas = nil, w.deltas[1:]
 	}
 }
 
-// offerContinuation lets a backup answer hello with only the changes that it holds.
-func (t *table) offerContinuation(hello *protocol.Hello) {
-	if fence := t.input.GetFence(); t.preview == nil && !hello.IsResumed && hello.AcceptsPatches {
-		hello.SwitchHistory, hello.DigestLow = uint64(fence.History), t.input.GetSummary().DigestLow
+// applyBackupDelta returns false if delta may apply later. A held table's input has no session, so it accepts none. The caller holds mutex.
+func (t *table) applyBackupDelta(delta *protocol.BackupDelta, scheduleWrite func(*reconcile.Change)) (isHandled bool) {
+	err := t.input.ReceiveBackupDelta(delta, func(change *reconcile.Change) {
+		t.retained.addFrame(protocol.Frame{Type: protocol.TypeBlocks, Payload: delta.Blocks})
+		t.commit(change)
+		t.backupDeltaCount.Add(1)
+		scheduleWrite(change)
+	})
+	if err != nil && !errors.Is(err, reconcile.ErrNotYet) && !errors.Is(err, reconcile.ErrObsolete) {
+		t.rejectedBackupLog.Do(func() {
+			t.logger.Warn("ignoring a delta of the backup", "version", delta.GetDelta().GetVersion(), "error", err)
+		})
 	}
+	return !errors.Is(err, reconcile.ErrNotYet)
+}
+
+// requestContinuation reports whether hello can do without the list of partitions. The caller holds mutex.
+func (t *table) requestContinuation(hello *protocol.Hello) bool {
+	if t.preview == nil && !t.input.HasStage() && hello.AcceptsPatches {
+		hello.ContinuedHistory = uint64(t.input.GetFence().History)
+	}
+	return hello.ContinuedHistory != 0
 }

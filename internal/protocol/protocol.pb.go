@@ -48,6 +48,8 @@ const (
 	Refusal_REASON_INVALID Refusal_Reason = 5
 	// Version 3. The controller is healthy, but admits no further session before retry_after_ms.
 	Refusal_REASON_OVERLOADED Refusal_Reason = 6
+	// Version 4. The controller has no continuation from switch_version. The agent may repeat its Hello with its partitions.
+	Refusal_REASON_NO_CONTINUATION Refusal_Reason = 7
 )
 
 // Enum value maps for Refusal_Reason.
@@ -60,15 +62,17 @@ var (
 		4: "REASON_RESYNCHRONIZE",
 		5: "REASON_INVALID",
 		6: "REASON_OVERLOADED",
+		7: "REASON_NO_CONTINUATION",
 	}
 	Refusal_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":   0,
-		"REASON_EPOCH":         1,
-		"REASON_UNAVAILABLE":   2,
-		"REASON_SUPERSEDED":    3,
-		"REASON_RESYNCHRONIZE": 4,
-		"REASON_INVALID":       5,
-		"REASON_OVERLOADED":    6,
+		"REASON_UNSPECIFIED":     0,
+		"REASON_EPOCH":           1,
+		"REASON_UNAVAILABLE":     2,
+		"REASON_SUPERSEDED":      3,
+		"REASON_RESYNCHRONIZE":   4,
+		"REASON_INVALID":         5,
+		"REASON_OVERLOADED":      6,
+		"REASON_NO_CONTINUATION": 7,
 	}
 )
 
@@ -1009,11 +1013,10 @@ type Hello struct {
 	LastKeys          []uint64 `protobuf:"fixed64,32,rep,packed,name=last_keys,json=lastKeys,proto3" json:"last_keys,omitempty"`
 	// Optional in version 4. The agent's --tunnel-ip, which only the API passes on.
 	TunnelIp uint32 `protobuf:"fixed32,60,opt,name=tunnel_ip,json=tunnelIp,proto3" json:"tunnel_ip,omitempty"`
-	// Version 4. The history ID and the low half of the view's digest at switch_version. With them, the snapshot may be a continuation.
-	SwitchHistory uint64 `protobuf:"fixed64,40,opt,name=switch_history,json=switchHistory,proto3" json:"switch_history,omitempty"`
-	DigestLow     uint64 `protobuf:"fixed64,41,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Version 4. Unless 0, the history ID of switch_version. The Hello then lists no partitions, and asks a backup for a continuation.
+	ContinuedHistory uint64 `protobuf:"fixed64,40,opt,name=continued_history,json=continuedHistory,proto3" json:"continued_history,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -1165,16 +1168,9 @@ func (x *Hello) GetTunnelIp() uint32 {
 	return 0
 }
 
-func (x *Hello) GetSwitchHistory() uint64 {
+func (x *Hello) GetContinuedHistory() uint64 {
 	if x != nil {
-		return x.SwitchHistory
-	}
-	return 0
-}
-
-func (x *Hello) GetDigestLow() uint64 {
-	if x != nil {
-		return x.DigestLow
+		return x.ContinuedHistory
 	}
 	return 0
 }
@@ -2357,7 +2353,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x03 \x01(\bR\tisStalled\"\xdd\x05\n" +
+	"is_stalled\x18\x03 \x01(\bR\tisStalled\"\xc4\x05\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -2382,15 +2378,13 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"is_resumed\x18\x1e \x01(\bR\tisResumed\x12-\n" +
 	"\x12resumed_partitions\x18\x1f \x03(\x04R\x11resumedPartitions\x12\x1b\n" +
 	"\tlast_keys\x18  \x03(\x06R\blastKeys\x12\x1b\n" +
-	"\ttunnel_ip\x18< \x01(\aR\btunnelIp\x12%\n" +
-	"\x0eswitch_history\x18( \x01(\x06R\rswitchHistory\x12\x1d\n" +
-	"\n" +
-	"digest_low\x18) \x01(\x06R\tdigestLow\"\xc4\x02\n" +
+	"\ttunnel_ip\x18< \x01(\aR\btunnelIp\x12+\n" +
+	"\x11continued_history\x18( \x01(\x06R\x10continuedHistory\"\xe0\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12$\n" +
-	"\x0eretry_after_ms\x18\x14 \x01(\rR\fretryAfterMs\"\xa6\x01\n" +
+	"\x0eretry_after_ms\x18\x14 \x01(\rR\fretryAfterMs\"\xc2\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fREASON_EPOCH\x10\x01\x12\x16\n" +
@@ -2398,7 +2392,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x11REASON_SUPERSEDED\x10\x03\x12\x18\n" +
 	"\x14REASON_RESYNCHRONIZE\x10\x04\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x05\x12\x15\n" +
-	"\x11REASON_OVERLOADED\x10\x06\"j\n" +
+	"\x11REASON_OVERLOADED\x10\x06\x12\x1a\n" +
+	"\x16REASON_NO_CONTINUATION\x10\a\"j\n" +
 	"\rSketchRequest\x12E\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2%.holdfast.protocol.v1.RequestedSketchR\n" +

@@ -227,8 +227,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.AcceptsDatagrams = m.AcceptsDatagrams
 	r.IsResumed = m.IsResumed
 	r.TunnelIp = m.TunnelIp
-	r.SwitchHistory = m.SwitchHistory
-	r.DigestLow = m.DigestLow
+	r.ContinuedHistory = m.ContinuedHistory
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1003,10 +1002,7 @@ func (this *Hello) EqualVT(that *Hello) bool {
 			return false
 		}
 	}
-	if this.SwitchHistory != that.SwitchHistory {
-		return false
-	}
-	if this.DigestLow != that.DigestLow {
+	if this.ContinuedHistory != that.ContinuedHistory {
 		return false
 	}
 	if this.TunnelIp != that.TunnelIp {
@@ -2259,17 +2255,9 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe5
 	}
-	if m.DigestLow != 0 {
+	if m.ContinuedHistory != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DigestLow))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc9
-	}
-	if m.SwitchHistory != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SwitchHistory))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ContinuedHistory))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -3704,10 +3692,7 @@ func (m *Hello) SizeVT() (n int) {
 	if len(m.LastKeys) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LastKeys)*8)) + len(m.LastKeys)*8
 	}
-	if m.SwitchHistory != 0 {
-		n += 10
-	}
-	if m.DigestLow != 0 {
+	if m.ContinuedHistory != 0 {
 		n += 10
 	}
 	if m.TunnelIp != 0 {
@@ -6259,23 +6244,13 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 		case 40:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SwitchHistory", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuedHistory", wireType)
 			}
-			m.SwitchHistory = 0
+			m.ContinuedHistory = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.SwitchHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 41:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DigestLow", wireType)
-			}
-			m.DigestLow = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DigestLow = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ContinuedHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 60:
 			if wireType != 5 {

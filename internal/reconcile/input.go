@@ -96,6 +96,9 @@ func (in *Input) GetSummary() entry.Summary { return in.summary }
 // IsStreaming reports whether the current session's snapshot has been swept.
 func (in *Input) IsStreaming() bool { return in.phase == phaseStreaming }
 
+// HasStage reports whether a snapshot or a delta has arrived in part.
+func (in *Input) HasStage() bool { return in.stage != nil }
+
 // All iterates over the entries, partition by partition.
 func (in *Input) All() iter.Seq[entry.Record] {
 	return in.Select(func(entry.PartitionID) bool { return true })

@@ -2,14 +2,10 @@ package session
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/session/backup"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -23,13 +19,8 @@ const (
 	reportIntervalPerController = 200 * time.Microsecond
 	// A controller whose link is slower than its peak rate by maxBackupSlowdown sends for no other.
 	maxBackupSlowdown = 4
-	// backupRetention is how long a backup keeps a change that its master has reported as sent. It covers a heavy tenant's interval and a repair.
-	backupRetention = 60 * time.Millisecond
-	// Each check collects the changes of minCollectedCount bindings, and of 1/collectionDivisor of the others. Under load
-	// a binding then waits half of backupRetention. Collecting each change at once would occupy Server.mutex.
-	minCollectedCount, collectionDivisor = 16, 16
-	// largeBackupRate bounds the bytes per second of the large changes that the backups keep.
-	largeBackupRate, largeBackupBurst = 16 << 20, 4 << 20
+	// maxDeliveryTime is how long after a master has reported a change it may still arrive. It covers a heavy tenant's interval and a repair.
+	maxDeliveryTime = 60 * time.Millisecond
 	// backupFeatureVersion is active only once every controller reports its progress.
 	backupFeatureVersion = 5
 )
@@ -37,7 +28,7 @@ const (
 // BackupPolicy says when a backup sends. journal/two-sources.md compares them.
 type BackupPolicy string
 
-// The policies. The empty one is BackupOff.
+// The policies. The empty one is BackupAdaptive.
 const (
 	// BackupOff makes the controller no backup, and it reports no progress, so its agents have none.
 	BackupOff BackupPolicy = "off"
@@ -48,7 +39,7 @@ const (
 )
 
 // IsEnabled reports whether a controller with p is a backup, and reports its progress.
-func (p BackupPolicy) IsEnabled() bool { return p == BackupAdaptive || p == BackupFixed }
+func (p BackupPolicy) IsEnabled() bool { return p != BackupOff }
 
 // BackupConfig connects a server to the other controllers.
 type BackupConfig struct {
@@ -59,40 +50,44 @@ type BackupConfig struct {
 	SendReport func(packet []byte)
 }
 
-// backedUpMaster is another controller. Server.mutex guards all but isStalled, and the methods of Master that say otherwise.
+// backedUpMaster is another controller. Apart from the methods that say otherwise, Master belongs to exchangeProgress.
 type backedUpMaster struct {
-	*backup.Master
-	bindings map[*binding]struct{}
-	// isInTime means that it reports and is not late. isReplaced means that it is late, and this controller can send in its place.
-	isInTime, isReplaced bool
-	// isStalled means that it is late by stalledLag or more.
-	isStalled atomic.Bool
-	// The bindings need no change up to trimmedVersion.
-	trimmedVersion uint64
+	backup.Master
+	// gap is nil unless it is late, and this controller can send in its place.
+	gap atomic.Pointer[gap]
+	// isInTime means that it reports and is not late. isStalled means that it is late by stalledLag or more.
+	isInTime, isStalled atomic.Bool
 }
 
-// backupState is the server's part of all bindings.
+// gap is immutable. A late master has sent the changes up to sentVersion, and those up to deliveredVersion have arrived.
+type gap struct{ sentVersion, deliveredVersion uint64 }
+
+// backupState is the server's part of all bindings. While no master is late, only a change of the bindings needs Server.mutex.
 type backupState struct {
 	// masters has a *backedUpMaster for each name that has sent a valid report.
 	masters sync.Map
-	// lacksCapacity means that the controller cannot keep up with its own agents.
-	isOffered, lacksCapacity atomic.Bool
-	signal                   chan struct{}
+	// lacksCapacity means that the controller cannot keep up with its own agents. hasGap means that some master has a gap.
+	isOffered, lacksCapacity, hasGap atomic.Bool
+	// hasAgents means that it is a master or a backup, and so reports sentVersion.
+	hasAgents                     atomic.Bool
+	sentVersion, publishedVersion atomic.Uint64
+	threshold, controllerCount    atomic.Int64
+	// The signals wake exchangeProgress, subscribeBindings and sendBackupDeltas.
+	progressSignal, bindingSignal, deltaSignal chan struct{}
 
-	// Server.mutex guards the following fields.
+	// mutex guards unsubscribed.
+	mutex        sync.Mutex
+	unsubscribed []*binding
+
+	// Server.mutex guards the following fields. bindings and byHypervisor hold those that have a subscriber.
+	publications backup.Timeline
+	bindings     []*binding
 	byHypervisor map[string][]*binding
-	// uncollected has the bindings whose subscriber may have changes.
-	uncollected     []*binding
-	chunks          []entry.Chunk
-	largeBudget     *rate.Limiter
-	timeline        backup.Timeline
-	threshold       time.Duration
-	reportedVersion uint64
-	reportedAt      time.Time
 }
 
 func (s *backupState) initialize() {
-	s.signal, s.byHypervisor, s.largeBudget = make(chan struct{}, 1), map[string][]*binding{}, rate.NewLimiter(largeBackupRate, largeBackupBurst)
+	s.progressSignal, s.bindingSignal, s.deltaSignal = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	s.byHypervisor = map[string][]*binding{}
 }
 
 // findMaster returns nil for a controller that has never reported.
@@ -102,12 +97,36 @@ func (s *backupState) findMaster(name string) *backedUpMaster {
 	return found
 }
 
-// recordVersion follows each publication. The caller holds Server.mutex.
-func (s *backupState) recordVersion(version uint64, now time.Time) {
-	if s.isOffered.Load() {
-		s.timeline.RecordVersion(version, now)
-		wait.Signal(s.signal)
+// recordPublication follows each batch of publications. The caller holds Server.mutex.
+func (srv *Server) recordPublication(now time.Time) {
+	s := &srv.backups
+	s.isOffered.Store(srv.store != nil && srv.featureVersion >= backupFeatureVersion && srv.config.Backup.SendReport != nil && srv.config.Tuning.BackupPolicy.IsEnabled())
+	if !s.isOffered.Load() {
+		return
 	}
+	s.publications.RecordVersion(srv.store.GetVersion(), now)
+	s.publishedVersion.Store(srv.store.GetVersion())
+	if srv.sender.changes.getNext(now) == nil {
+		srv.recordSentVersion(now)
+	}
+	wait.Signal(s.progressSignal)
+	if s.hasGap.Load() {
+		wait.Signal(s.deltaSignal)
+	}
+}
+
+// recordSentVersion follows each batch that a writer has sent. The caller holds Server.mutex.
+func (srv *Server) recordSentVersion(now time.Time) {
+	s := &srv.backups
+	if !s.isOffered.Load() {
+		return
+	}
+	version := srv.store.GetVersion()
+	if delay := srv.sender.changes.getDelay(now); delay > 0 {
+		version = max(s.sentVersion.Load(), s.publications.GetVersionBefore(now.Add(-delay)))
+	}
+	s.hasAgents.Store(len(srv.sessions)+len(s.bindings) > 0)
+	s.sentVersion.Store(version)
 }
 
 func (srv *Server) offersBackup() bool { return srv.backups.isOffered.Load() && !srv.isLeaving() }
@@ -122,99 +141,71 @@ func (srv *Server) ReceiveReport(packet []byte) {
 		return
 	}
 	if srv.backups.findMaster(report.Master) == nil {
-		srv.backups.masters.LoadOrStore(report.Master, &backedUpMaster{Master: &backup.Master{}, bindings: map[*binding]struct{}{}})
+		srv.backups.masters.LoadOrStore(report.Master, &backedUpMaster{})
 	}
 	srv.backups.findMaster(report.Master).RecordReport(report.SentVersion, time.Now())
 }
 
-// exchangeProgress runs until ctx ends. An idle server wakes once per backup.MaxReportInterval.
+// exchangeProgress runs until ctx ends, and never waits for Server.mutex. An idle server wakes once per backup.MaxReportInterval.
 func (srv *Server) exchangeProgress(ctx context.Context) {
-	if srv.config.Backup.SendReport == nil || !srv.config.Tuning.BackupPolicy.IsEnabled() {
-		return
-	}
-	for wait.Sleep(ctx, progressInterval) == nil {
-		srv.mutex.LockWithPriority()
-		now, isPending := time.Now(), false
-		var report backup.Report
-		srv.backups.isOffered.Store(srv.store != nil && srv.featureVersion >= backupFeatureVersion)
-		if srv.backups.isOffered.Load() {
-			report, isPending = srv.takeReport(now)
-			isPending = srv.updateMasters(now) || isPending
+	s := &srv.backups
+	var reportedVersion uint64
+	var reportedAt time.Time
+	var followsStall bool
+	// A master is compared with what this controller has sent, so a burst that delays all of them causes no duplicates.
+	var sent backup.Timeline
+	for timer := time.NewTimer(0); ; {
+		start := time.Now()
+		timer.Reset(progressInterval)
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return
 		}
-		srv.mutex.Unlock()
-		if report.Master != "" {
-			if packet := report.Encode(srv.config.GetHistory(), srv.config.GetClusterID()); packet != nil {
+		now, sentVersion := time.Now(), s.sentVersion.Load()
+		sent.RecordVersion(sentVersion, now)
+		// A report without progress shows that the controller runs. On a congested link, the reports slow down with the deltas.
+		isBusy := sentVersion != reportedVersion || sentVersion != s.publishedVersion.Load()
+		age, interval := now.Sub(reportedAt), max(progressInterval/2, time.Duration(s.controllerCount.Load())*reportIntervalPerController)
+		if s.hasAgents.Load() && (age >= backup.MaxReportInterval || isBusy && float64(age) >= float64(interval)*srv.packetLimiter.GetSlowdown()) {
+			reportedVersion, reportedAt = sentVersion, now
+			if packet := (backup.Report{Master: srv.config.Name, SentVersion: sentVersion}).Encode(srv.config.GetHistory(), srv.config.GetClusterID()); packet != nil {
 				srv.config.Backup.SendReport(packet)
 			}
 		}
-		if !isPending {
-			wait.SleepUntilSignal(ctx, backup.MaxReportInterval, srv.backups.signal)
+		// After a stall of this process, the others' reports have not been read yet.
+		followsStall = !followsStall && now.Sub(start) > progressInterval+backup.MinThreshold
+		isPending := followsStall || srv.updateMasters(&sent, now)
+		if !isPending && sentVersion == s.publishedVersion.Load() && (sentVersion == reportedVersion || !s.hasAgents.Load()) {
+			wait.SleepUntilSignal(ctx, backup.MaxReportInterval, s.progressSignal)
 		}
 	}
 }
 
-// takeReport returns the report that is due, or the zero value, and whether another will be due without a further version.
-func (srv *Server) takeReport(now time.Time) (report backup.Report, isPending bool) {
-	s, sentVersion := &srv.backups, srv.store.GetVersion()
-	if len(srv.sessions)+len(s.byHypervisor) == 0 {
-		return report, false
-	}
-	if delay := srv.sender.changes.getDelay(now); delay > 0 {
-		sentVersion = max(s.reportedVersion, s.timeline.GetVersionBefore(now.Add(-delay)))
-	}
-	// On a congested link, the reports slow down with the deltas.
-	age, interval := now.Sub(s.reportedAt), max(progressInterval/2, time.Duration(len(srv.placement))*reportIntervalPerController)
-	if age >= backup.MaxReportInterval || sentVersion != s.reportedVersion && float64(age) >= float64(interval)*srv.packetLimiter.GetSlowdown() {
-		report, s.reportedVersion, s.reportedAt = backup.Report{Master: srv.config.Name, SentVersion: sentVersion}, sentVersion, now
-	}
-	return report, s.reportedVersion != srv.store.GetVersion()
-}
-
-// updateMasters starts the bindings of the masters that have become late. It reports whether any master lags.
-func (srv *Server) updateMasters(now time.Time) (isPending bool) {
+// updateMasters sets the gaps of the masters that are late. It reports whether any master lags.
+func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPending bool) {
 	s := &srv.backups
 	hasCapacity := !srv.packetLimiter.IsOverloaded() && srv.packetLimiter.GetSlowdown() < maxBackupSlowdown && srv.GetSendDelay() < backup.MaxThreshold
 	s.lacksCapacity.Store(!hasCapacity)
-	retainedVersion, masters := s.timeline.GetVersionBefore(now.Add(-backupRetention)), make([]*backup.Master, 0, 64)
-	hasNewLateness := false
+	threshold, masters, hasGap := max(time.Duration(s.threshold.Load()), backup.MinThreshold), make([]*backup.Master, 0, 64), false
 	for _, value := range s.masters.Range {
 		m := value.(*backedUpMaster)
-		masters = append(masters, m.Master)
-		isPending = m.Update(&s.timeline, max(s.threshold, backup.MinThreshold), now) || isPending
-		if m.trimmedVersion = retainedVersion; m.IsReporting(now) {
-			m.trimmedVersion = min(retainedVersion, m.SentVersion)
-		}
-		isInTime, isReplaced := m.IsReporting(now) && !m.IsLate, m.IsLate && hasCapacity
-		hasNewLateness = hasNewLateness || m.isInTime && !isInTime || isReplaced && !m.isReplaced
-		m.isInTime, m.isReplaced = isInTime, isReplaced
+		masters = append(masters, &m.Master)
+		isPending = m.Update(sent, threshold, now) || isPending
+		m.isInTime.Store(m.IsReporting(now) && !m.IsLate)
 		m.isStalled.Store(m.IsLate && m.Lag >= stalledLag)
+		if m.IsLate && hasCapacity {
+			m.gap.Store(&gap{m.SentVersion, min(m.SentVersion, sent.GetVersionBefore(now.Add(-m.Lag-maxDeliveryTime)))})
+			hasGap = true
+		} else {
+			m.gap.Store(nil)
+		}
 	}
-	if hasNewLateness {
-		s.scheduleDueBindings()
+	if s.hasGap.Store(hasGap); hasGap {
+		wait.Signal(s.deltaSignal)
 	}
 	if srv.config.Tuning.BackupPolicy != BackupFixed {
-		s.threshold = backup.ComputeThreshold(masters, now)
+		s.threshold.Store(int64(backup.ComputeThreshold(masters, now)))
 	}
-	collectedCount := min(len(s.uncollected), len(s.uncollected)/collectionDivisor+minCollectedCount)
-	for _, b := range s.uncollected[:collectedCount] {
-		if b.isUncollected = false; b.subscriber != nil {
-			b.collectChanges(now)
-		}
-	}
-	s.uncollected = slices.Delete(s.uncollected, 0, collectedCount)
 	return isPending
-}
-
-func (s *backupState) scheduleDueBindings() {
-	for _, value := range s.masters.Range {
-		m := value.(*backedUpMaster)
-		if !m.isReplaced {
-			continue
-		}
-		for b := range m.bindings {
-			if b.isDue() {
-				b.connection.schedule()
-			}
-		}
-	}
 }

@@ -23,7 +23,7 @@ func (srv *Server) WaitThroughBackups(ctx context.Context, version uint64, hyper
 	connections := map[string]*connection{}
 	reached = srv.waitForConnections(ctx, version, hypervisors, func(hypervisor string) *connection {
 		for _, b := range srv.backups.byHypervisor[hypervisor] {
-			if b.isActive() {
+			if b.getGap() != nil {
 				connections[hypervisor] = b.connection
 			}
 		}

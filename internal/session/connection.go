@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/pki"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/transport/connlimit"
@@ -58,7 +57,7 @@ type connection struct {
 	// hasSentHello belongs to the goroutine that reads the connection.
 	hasSentHello bool
 	standby      standbyState
-	// binding is nil unless the connection is a backup. It changes only under Server.mutex.
+	// binding is nil unless the connection is a backup. The goroutine that reads it sets this field, and Server.mutex is held to clear it.
 	binding atomic.Pointer[binding]
 
 	// Server.mutex guards the following fields.
@@ -104,8 +103,8 @@ type connection struct {
 	tunnelIP     uint32
 	inventory    *view.Inventory
 	acquireNonce uint64
-	// continuation is nil unless subscriber is from a binding. It then has the changes that precede the subscriber's.
-	continuation []entry.Chunk
+	// isContinuation means that subscriber is from a binding, and has no snapshot.
+	isContinuation bool
 	// awaitsSubscription means that the connection is in Server.subscriptionQueue, and awaitsSnapshot that no round has started its snapshot.
 	awaitsSubscription, awaitsSnapshot bool
 	// sketchAnswers is nil until a SketchRequest has been queued.
@@ -215,7 +214,7 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 		c.server.recordVersionReport(c.hypervisor, probe)
 		c.server.switchWrites.addReport(c.hypervisor, probe.WriteReport)
 		if !c.hasSentHello {
-			defer c.updateBinding(probe)
+			c.updateBinding(probe)
 			return c.answerProbe(probe)
 		}
 		c.server.mutex.Run(func() { c.recordProbe(probe) })

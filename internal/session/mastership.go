@@ -58,6 +58,10 @@ func (srv *Server) handleHello(c *connection, hello *protocol.Hello, inventory *
 		return nil
 	}
 	delete(srv.outdated, c.hypervisor)
+	if c.isContinuation = c.continueBinding(hello); !c.isContinuation && hello.ContinuedHistory != 0 {
+		c.queueFrames(protocol.AppendMessage(nil, &protocol.Refusal{Reason: protocol.Refusal_REASON_NO_CONTINUATION}))
+		return nil
+	}
 	c.state, c.inventory, c.acquireNonce = stateAcquiring, inventory, rand.Uint64()|1
 	if hello.FollowsMismatch {
 		srv.recordSnapshotFallback(c, "the agent rejected a snapshot or delta that did not match its digest")
@@ -69,7 +73,6 @@ func (srv *Server) handleHello(c *connection, hello *protocol.Hello, inventory *
 	srv.acquireQueue = append(srv.acquireQueue, Acquire{c.hypervisor, hello.ExpectedEpoch, c.acquireNonce})
 	wait.Signal(srv.acquireSignal)
 	// The view is traversed while the Acquire commits, which after a leader's crash takes an election.
-	c.continueBinding(hello)
 	srv.queueSubscription(c)
 	return nil
 }
@@ -158,7 +161,7 @@ func (srv *Server) proposeBatch(ctx context.Context, batch []Acquire) {
 // applied the entry that granted the epoch, so its snapshot cannot be older.
 func (srv *Server) applyAcquisition(acquisition Acquisition) {
 	if acquisition.Granted {
-		srv.stopSupersededBindings(acquisition.Hypervisor, acquisition.Epoch)
+		srv.recordBindingEpoch(acquisition.Hypervisor, acquisition.Epoch)
 		srv.epochs[acquisition.Hypervisor] = srv.epochs[acquisition.Hypervisor].recordEpoch(acquisition.Epoch, time.Now())
 	}
 	if previous := srv.sessions[acquisition.Hypervisor]; previous != nil && acquisition.Granted {

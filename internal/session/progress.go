@@ -111,7 +111,7 @@ func (srv *Server) GetStatistics() Statistics {
 	statistics := srv.statistics
 	statistics.SwitchWrites = srv.switchWrites.getTotal()
 	statistics.Sessions, statistics.Slowdown, statistics.Bulk = len(srv.sessions), srv.packetLimiter.GetSlowdown(), srv.config.Egress.GetStatistics()
-	statistics.BackupThreshold, statistics.BackupCount = srv.backups.threshold, len(srv.backups.byHypervisor)
+	statistics.BackupThreshold, statistics.BackupCount = time.Duration(srv.backups.threshold.Load()), len(srv.backups.byHypervisor)
 	statistics.Connections = len(srv.sender.connections)
 	for _, c := range srv.sessions {
 		if c.stream.IsActive() {

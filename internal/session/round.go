@@ -49,6 +49,7 @@ func (r *round) prepare() bool {
 	srv.mutex.LockWithPriority()
 	now := time.Now()
 	r.finishOutputs(now)
+	srv.recordSentVersion(now)
 	linkRate, isRedundant := srv.packetLimiter.AddSent(now, r.packetCount)
 	r.frames, r.packetCount = r.frames[:0], 0
 	r.pacer.Refill(now, linkRate, len(srv.sessions))
@@ -189,9 +190,6 @@ func (r *round) appendOutput(c *connection, now time.Time, status *protocol.Stat
 	snapshotEnd, probedVersion := len(r.frames), c.probedVersion
 	if r.appendSessionFrames(c, now, status, hasBudget) {
 		delivery, reason = datagram.DeliveryUrgent, causeDelta
-		if c.state == stateStandby {
-			reason = causeBackupDelta
-		}
 		r.pacer.AddPackets(countPackets(len(r.frames) - start))
 		c.nextDelta = now.Add(time.Duration(c.interval.Load()))
 	}
@@ -249,7 +247,7 @@ func (r *round) write() {
 func (r *round) appendSessionFrames(c *connection, now time.Time, status *protocol.Status, hasBudget bool) (hasChanges bool) {
 	if c.state == stateStandby || c.state == stateEnded {
 		r.changes.remove(c)
-		return r.appendBackupDelta(c, now, hasBudget)
+		return false
 	}
 	srv := r.server
 	statusDue := c.isHeartbeatDue(now, status)

@@ -83,9 +83,7 @@ type Tuning struct {
 	// DisableAcquireBatching commits each Acquire as its own log entry. It only
 	// serves to measure batching: see journal/failover-levers.md.
 	DisableAcquireBatching bool
-	// BackupPolicy makes standbys send what a master has not sent in time. While controllers stall, that cuts the p99 to a
-	// third, and few agents move. It is off because it doubles the p99 of a quiet cluster at full load. Turn it on, on
-	// every controller, only if their hosts often stall for 20 ms or more: see journal/two-sources.md.
+	// BackupPolicy says when a standby sends what a master has not sent. The others than the default only serve to measure it: see journal/two-sources.md.
 	BackupPolicy BackupPolicy
 }
 
@@ -185,7 +183,11 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 	group.Go(func() { srv.proposeAcquires(ctx) })
 	group.Go(func() { srv.sender.run(ctx) })
-	group.Go(func() { srv.exchangeProgress(ctx) })
+	if srv.config.Backup.SendReport != nil && srv.config.Tuning.BackupPolicy.IsEnabled() {
+		group.Go(func() { srv.exchangeProgress(ctx) })
+		group.Go(func() { srv.subscribeBindings(ctx) })
+		group.Go(func() { srv.sendBackupDeltas(ctx) })
+	}
 	if srv.config.DatagramSocket != nil {
 		group.Go(func() { srv.receiveDatagrams(ctx) })
 	}
@@ -243,8 +245,8 @@ func (srv *Server) Publish(publications ...Publication) {
 		srv.sender.scheduleChange(now, publication.Tenant)
 		phasetrace.RecordLog(phasetrace.Published, publication.Version)
 		srv.versions = srv.versions.recordVersion(publication.Version, now)
-		srv.backups.recordVersion(publication.Version, now)
 	}
+	srv.recordPublication(now)
 }
 
 // GetCPUPressure is egress.Pacer.GetCPUPressure. It takes no lock.
@@ -269,6 +271,7 @@ func (srv *Server) Reset(version uint64, state iter.Seq[*view.Update]) {
 	}
 	srv.store, srv.clusterID, srv.versions = store, clusterID, srv.versions.recordVersion(version, time.Now())
 	srv.hasState.Store(true)
+	srv.recordPublication(time.Now())
 }
 
 // SetPlacement announces the controllers to the agents. If this controller has
@@ -280,6 +283,7 @@ func (srv *Server) SetPlacement(controllers []protocol.Controller) {
 		return
 	}
 	srv.placement = slices.Clone(controllers)
+	srv.backups.controllerCount.Store(int64(len(controllers)))
 	srv.drained.Store(!slices.ContainsFunc(controllers, func(controller protocol.Controller) bool {
 		return controller.Name == srv.config.Name && controller.Weight > 0
 	}))

@@ -39,7 +39,7 @@ func (t *transferContent) appendNext(buffer []byte, size int) (frames []byte, is
 func (r *round) startSnapshot(c *connection) {
 	srv := r.server
 	c.awaitsSnapshot = false
-	if c.subscriber.GetQueuedSize()+entry.GetSize(c.continuation) > egress.MaxShortTransferSize || srv.store.NeedsSketches(c.subscriber) {
+	if c.subscriber.GetQueuedSize() > egress.MaxShortTransferSize || srv.store.NeedsSketches(c.subscriber) {
 		go srv.sendSnapshot(c)
 		return
 	}
@@ -66,20 +66,19 @@ func (srv *Server) takeSnapshot(c *connection) *transferContent {
 	return c.encodeSnapshot(taken)
 }
 
-// takenSnapshot is the content of a snapshot: continuation, and then changes.
+// takenSnapshot is the content of a snapshot.
 type takenSnapshot struct {
-	begin        *protocol.SnapshotBegin
-	continuation []entry.Chunk
-	changes      view.Changes
+	begin   *protocol.SnapshotBegin
+	changes view.Changes
 }
 
 // beginStreaming requires Server.mutex and stateSnapshot.
 func (c *connection) beginStreaming() takenSnapshot {
 	srv := c.server
-	taken := takenSnapshot{continuation: c.continuation, changes: srv.store.TakeChanges(c.subscriber, nil), begin: &protocol.SnapshotBegin{
-		Cluster: srv.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(srv.getHistoryID(c.switchVersion)), IsContinuation: c.continuation != nil,
+	taken := takenSnapshot{changes: srv.store.TakeChanges(c.subscriber, nil), begin: &protocol.SnapshotBegin{
+		Cluster: srv.clusterID, Hypervisor: c.hypervisor, Epoch: c.epoch, BaseHistory: uint64(srv.getHistoryID(c.switchVersion)), IsContinuation: c.isContinuation,
 	}}
-	c.state, c.sentVersion, c.inventory, c.continuation = stateStreaming, taken.changes.Version, nil, nil
+	c.state, c.sentVersion, c.inventory = stateStreaming, taken.changes.Version, nil
 	c.nextSample = time.Now().Add(sampleInterval/2 + rand.N(sampleInterval))
 	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, c.sentVersion)
 	return taken
@@ -87,9 +86,9 @@ func (c *connection) beginStreaming() takenSnapshot {
 
 func (c *connection) encodeSnapshot(taken takenSnapshot) *transferContent {
 	srv, changes := c.server, taken.changes.Compact()
-	srv.traffic.snapshotBytes.Add(uint64(changes.Size + entry.GetSize(taken.continuation)))
+	srv.traffic.snapshotBytes.Add(uint64(changes.Size))
 	return &transferContent{
-		first: protocol.AppendMessage(nil, taken.begin), chunks: append(taken.continuation, changes.Chunks...),
+		first: protocol.AppendMessage(nil, taken.begin), chunks: changes.Chunks,
 		last: protocol.AppendSnapshotEnd(nil, taken.begin, changes.Version, srv.getHistoryID(changes.Version), changes.Summary),
 	}
 }
@@ -108,7 +107,7 @@ func (srv *Server) recordSnapshotFallback(c *connection, reason string) {
 // releaseSubscriber unsubscribes c in the background. The caller holds Server.mutex.
 func (c *connection) releaseSubscriber() {
 	c.server.unsubscribe(c.subscriber)
-	c.subscriber, c.continuation = nil, nil
+	c.subscriber = nil
 }
 
 // unsubscribe removes subscriber, unless it is nil, in the background. The caller holds Server.mutex.

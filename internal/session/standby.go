@@ -34,32 +34,26 @@ func (srv *Server) SetSuspects(suspects []*protocol.Suspect, detectsFailures boo
 		}
 	}
 	srv.mutex.Unlock()
-	// A failover starts with these writes, which take 15 µs each.
-	var writers sync.WaitGroup
-	for part := range slices.Chunk(standbys, max(maxRoundSize, len(standbys)/maxWriterCount+1)) {
-		writers.Go(func() { srv.pushVerdicts(part, previous, current) })
-	}
-	writers.Wait()
-}
-
-func (srv *Server) pushVerdicts(standbys []*connection, previous, current *protocol.Status) {
-	for _, c := range standbys {
+	// A failover starts with these writes.
+	writeConcurrently(standbys, func(c *connection) {
 		c.standby.mutex.Lock()
+		defer c.standby.mutex.Unlock()
 		// An agent that stays with a failing master also needs the verdict on its backup.
 		// A congested connection's agent reads nothing, and its queue must stay bounded.
 		master := c.standby.master
 		if (current.IsFailing(master) != previous.IsFailing(master) || current.IsFailing(master) && srv.offersBackup()) && !c.transport.isCongested() {
 			c.write(srv.encodeStandbyStatus(c.getStandbyStatus()))
 		}
-		c.standby.mutex.Unlock()
-	}
+	})
 }
 
-// pushStandbyStatus tells the agent of a new binding. It runs on the goroutine that reads c.
+// pushStandbyStatus tells the agent of a new binding, unless it has sent a Hello.
 func (c *connection) pushStandbyStatus() {
 	c.standby.mutex.Lock()
 	defer c.standby.mutex.Unlock()
-	c.write(c.server.encodeStandbyStatus(c.getStandbyStatus()))
+	if c.standby.master != "" {
+		c.write(c.server.encodeStandbyStatus(c.getStandbyStatus()))
+	}
 }
 
 // answerProbe serves a standby connection.

@@ -133,10 +133,17 @@ func (s *Store) publishEffect(index partitionIndex, effect *entryEffect) {
 	if p.entries.Len() == 0 {
 		s.reduced = append(s.reduced, index)
 	}
+	sequence := s.history.firstSequence + uint64(s.history.recordCount)
 	s.history.appendEntryChange(s.version, p, effect.previousDigest, effect.chunks)
 	isShared := entry.GetSize(effect.chunks) > maxCopiedSize
 	for _, slot := range s.getViewArena(p).GetSlots(p.views) {
-		if slot.Key != 0 {
+		if slot.Key == 0 {
+			continue
+		}
+		if passive := s.deliveryLog.findView(slot.Key); passive != nil {
+			passive.summary.Add(effect.difference)
+			s.deliveryLog.append(passive, sequence, s.version)
+		} else {
 			s.subscribers.byIndex[slot.Key].queueChange(p, effect.chunks, isShared, effect.difference)
 		}
 	}

@@ -32,6 +32,8 @@ const (
 	recordEdgeRemoval
 	// recordRegistration added or removed the hypervisor whose ID is the payload.
 	recordRegistration
+	// recordCrossing moved the partition into or out of the views of passive subscribers.
+	recordCrossing
 	// recordFirstChunk has the first chunk of a change of entries as its payload.
 	// previous is the low half of the partition's digest before the change.
 	recordFirstChunk
@@ -208,7 +210,7 @@ func (s *Store) GetAffectedHypervisors(version uint64) (hypervisors []string, kn
 			formerParents[child] = append(formerParents[child], change.partition)
 		}
 		switch {
-		case change.version != version:
+		case change.version != version, change.kind == recordCrossing:
 		case change.kind == recordRegistration:
 			affected[string(s.history.getPayload(index))] = true
 		default:

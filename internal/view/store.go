@@ -32,6 +32,7 @@ type Store struct {
 	tunnelPeers prefixSet
 	subscribers subscriberSet
 	history     history
+	deliveryLog deliveryLog
 	// minConcurrentSize is the number of records and dependencies from which Apply uses several goroutines.
 	minConcurrentSize int
 

@@ -131,6 +131,9 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 func (s *Store) Unsubscribe(subscriber *Subscriber) {
 	s.changeReferences(subscriber, s.roots[s.subscribers.hypervisors[subscriber]], -1)
 	s.subscribers.remove(subscriber)
+	if passive := s.deliveryLog.findView(subscriber.index); passive != nil {
+		*passive = passiveView{}
+	}
 }
 
 // TakeChanges empties subscriber's queue, appending its chunks to buffer, which
@@ -196,12 +199,24 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 		return
 	}
 	isEntering := difference > 0
+	var summaryDifference entry.Summary
 	if isEntering {
-		s.enteredEntryCount += p.entries.Len() * len(subscriberIndexes)
+		summaryDifference.Add(p.getSummary())
+	} else {
+		summaryDifference.Subtract(p.getSummary())
 	}
+	var sequence uint64
 	// The content of a small partition is collected once, for the first subscriber that copies it.
 	var entries []entry.Entry
 	for _, subscriberIndex := range subscriberIndexes {
+		if passive := s.deliveryLog.findView(subscriberIndex); passive != nil {
+			if sequence == 0 {
+				sequence = s.history.append(record{version: s.version, partition: p.getID(), kind: recordCrossing}, nil)
+			}
+			passive.summary.Add(summaryDifference)
+			s.deliveryLog.append(passive, sequence, s.version)
+			continue
+		}
 		subscriber := s.subscribers.byIndex[subscriberIndex]
 		switch {
 		case subscriber.isDeferred(p) || isEntering && (p.getSize() > maxCopiedSize || subscriber.isFull()):
@@ -213,10 +228,9 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 			subscriber.queue.Replace(p.getID(), entries)
 		}
 		if isEntering {
-			subscriber.summary.Add(p.getSummary())
-		} else {
-			subscriber.summary.Subtract(p.getSummary())
+			s.enteredEntryCount += p.entries.Len()
 		}
+		subscriber.summary.Add(summaryDifference)
 		subscriber.notify()
 	}
 }

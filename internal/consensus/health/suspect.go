@@ -33,4 +33,6 @@ type Suspect struct {
 	Cause Cause
 	// IsRecovering is set while the member appears healthy again but its hold-down has not ended.
 	IsRecovering bool
+	// IsDisconnected is set while the member has closed its connection to this one, so it has probably crashed.
+	IsDisconnected bool
 }

@@ -42,7 +42,7 @@ func (d *Detector) findVerdict(m *member) (verdict Suspect, found bool) {
 		return Suspect{}, false
 	}
 	slices.Sort(causes)
-	return Suspect{Name: m.name, Cause: causes[len(causes)/2], IsRecovering: observedCount < majoritySize}, true
+	return Suspect{Name: m.name, Cause: causes[len(causes)/2], IsRecovering: observedCount < majoritySize, IsDisconnected: m.isDisconnected}, true
 }
 
 // countVotes updates the suspects. Different majorities may name more members than a group has slots, and the current suspects keep theirs.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
 )
 
@@ -88,20 +87,4 @@ func TestMasterWithoutReportsIsNotLate(t *testing.T) {
 	require.True(t, m.IsLate)
 	require.False(t, m.Update(&timeline, MinThreshold, start.Add(reportTimeout)))
 	require.False(t, m.IsLate)
-}
-
-func TestQueueCoversTheVersionsSinceItsStart(t *testing.T) {
-	var q Queue
-	for index, blocks := range []string{"a", "bb", "ccc"} {
-		q.Append([]entry.Chunk{[]byte(blocks)}, Position{uint64(10 * (index + 1)), entry.Summary{DigestLow: uint64(index + 1)}})
-	}
-	q.Trim(19)
-	require.Equal(t, "bbccc", string(q.GetBlocksAfter(15)))
-	require.Equal(t, "ccc", string(q.GetBlocksAfter(20)))
-	require.True(t, q.Covers(10, 0))
-	require.True(t, q.Covers(5, 1), "the view has not changed between the versions 5 and 10")
-	require.False(t, q.Covers(9, 0))
-	q.Trim(30)
-	require.Zero(t, q.GetSize())
-	require.Equal(t, uint64(30), q.GetEnd().Version)
 }

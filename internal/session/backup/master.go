@@ -12,13 +12,15 @@ const (
 	// A master that has not reported for reportTimeout has no backup: UDP may be blocked, and every delta would be sent twice.
 	reportTimeout = 2 * time.Second
 
-	// MinThreshold and MaxThreshold bound the lag at which a master is late.
+	// MinThreshold and MaxThreshold bound the lag at which a silent master is late.
 	MinThreshold = 5 * time.Millisecond
 	MaxThreshold = 50 * time.Millisecond
 	// A master's usual lag is the lagQuantile of its lags before each report. A sample changes it by at most lagStep.
 	lagQuantile, lagStep = 0.9, 0.02
 	// The threshold is lagFactor times the usual lag. A higher quantile would follow the catch-up after each stall.
 	lagFactor = 1.5
+	// A master that still reports is late only at busyMargin above the threshold. It is probably about to send, and short of CPU time.
+	busyMargin = 10 * time.Millisecond
 )
 
 // Master is what a backup knows about another controller.
@@ -45,19 +47,20 @@ func (m *Master) RecordReport(sentVersion uint64, now time.Time) {
 
 // IsReporting may be called from any goroutine.
 func (m *Master) IsReporting(now time.Time) bool {
-	_, isReporting := m.getReport(now)
-	return isReporting
+	_, silence := m.getReport(now)
+	return silence < reportTimeout
 }
 
-func (m *Master) getReport(now time.Time) (sentVersion uint64, isReporting bool) {
+func (m *Master) getReport(now time.Time) (sentVersion uint64, silence time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.report, now.Sub(m.reportedAt) < reportTimeout
+	return m.report, now.Sub(m.reportedAt)
 }
 
 // Update compares the last report with timeline. It returns whether m may become late without a further version.
 func (m *Master) Update(timeline *Timeline, threshold time.Duration, now time.Time) (isPending bool) {
-	sentVersion, isReporting := m.getReport(now)
+	sentVersion, silence := m.getReport(now)
+	isReporting := silence < reportTimeout
 	if sentVersion != m.SentVersion { // A stall is one sample, however long it is.
 		factor := 1 - lagStep*(1-lagQuantile)
 		if m.Lag > m.usualLag {
@@ -66,8 +69,8 @@ func (m *Master) Update(timeline *Timeline, threshold time.Duration, now time.Ti
 		m.usualLag = min(max(time.Duration(float64(m.usualLag)*factor), MinThreshold/2), MaxThreshold)
 	}
 	m.SentVersion, m.Lag = sentVersion, timeline.GetLag(sentVersion, now)
-	m.IsLate = isReporting && m.Lag > threshold
-	return isReporting && m.Lag > 0
+	m.IsLate = isReporting && (min(m.Lag, silence) > threshold || m.Lag > threshold+busyMargin)
+	return isReporting && sentVersion < timeline.GetLastVersion()
 }
 
 // ComputeThreshold follows the lower median of the usual lags, so that a minority of slow masters cannot raise it.
