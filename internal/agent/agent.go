@@ -59,6 +59,8 @@ type Config struct {
 	// only if a write never blocks, as in memory: the agent reads no heartbeat meanwhile. The input is then
 	// saved through a mapping, so no other program may truncate its file. See journal/fleet-cost.md.
 	WritesInline bool
+	// SliceSize is the number of entries that a large view gets in each write, or 0 for slicing.DefaultSliceSize.
+	SliceSize int
 	// RuntimeDirectory, unless empty, keeps the input across agent restarts.
 	RuntimeDirectory string
 	// StateDirectory, unless empty, keeps the learned controllers and the last receipt across restarts and reboots.
@@ -158,6 +160,7 @@ func New(config Config) (*Agent, error) {
 		queries:        newQueryRunner(table),
 		unreachableLog: rate.Sometimes{Interval: 30 * time.Second}, expectedEpoch: config.Switch.GetState().Fence.Epoch,
 	}
+	table.slices.reportActivation, table.slices.scheduler.SliceSize = a.reportActivation, config.SliceSize
 	a.selector, a.versions = newSelector(&a.config, a), loadVersionReporter(&a.config)
 	a.selector.pinnedClusterHash = a.getPinnedClusterHash()
 	a.learned = &learnedControllers{config: &a.config, background: &a.background}

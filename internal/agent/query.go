@@ -61,6 +61,9 @@ func (t *table) compareTable(query *protocol.Query) *protocol.Reply {
 	t.mutex.Unlock()
 	if desired != nil {
 		_, _ = t.performWrite(next, vswitch.Fenced) // A failure shows as a difference.
+		for isPending := true; isPending; {
+			isPending = t.performSlice()
+		}
 		difference, err = t.target.Synchronize(vswitch.Fence{}, desired, vswitch.DryRun)
 	}
 	if err != nil {

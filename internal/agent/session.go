@@ -141,7 +141,7 @@ func (s *session) fillProbe(probe *protocol.Probe) (isAwaited bool) {
 	a.mutex.Unlock()
 	a.writeCounts.assignWrites(s.controller.Name, s.processID.Load(), echoedWriteCount)
 	probe.Writes, probe.FlowCount = convertWrites(state.Writes), state.FlowCount
-	probe.Health = convertHealth(a.table.getHealth()) // Read after the version, so that it is at least as new.
+	probe.Health = a.table.reportHealth() // Read after the version, so that it is at least as new.
 	probe.CertificateExpiry = a.certificate.getReportedExpiry(a.config.Credentials)
 	probe.HoldReason, probe.SwitchError = a.table.getAlarms()
 	if s.isSwept.Load() && probe.HoldReason == "" && probe.SwitchError == "" {

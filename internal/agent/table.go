@@ -57,6 +57,8 @@ type table struct {
 	holdReason, switchError atomic.Pointer[string]
 	driftCount              atomic.Uint64
 
+	slices sliceState
+
 	waiting           waitingDeltas
 	backupDeltaCount  atomic.Uint64
 	rejectedBackupLog rate.Sometimes
@@ -68,6 +70,7 @@ func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logge
 		retained: retainedInput{directory: runtimeDirectory, logger: logger}, writeLock: make(chan struct{}, 1), changeSignal: make(chan struct{}, 1),
 	}
 	t.needsSynchronize.Store(true)
+	t.slices.signal, t.slices.reportActivation = make(chan struct{}, 1), func() {}
 	t.rejectedBackupLog.Interval = 30 * time.Second
 	t.host, _ = target.(vswitch.Host)
 	if t.host != nil {

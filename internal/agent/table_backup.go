@@ -42,7 +42,7 @@ func (l *link) handleBackupDelta(payload []byte) error {
 // fillSwitchReport sets the fields of Probe.reports_switch. The version is 0 unless the switch is in the backup's epoch.
 func (a *Agent) fillSwitchReport(probe *protocol.Probe) {
 	fence := a.config.Switch.GetState().Fence
-	probe.Health = convertHealth(a.table.getHealth()) // Read after the version, so that it is at least as new.
+	probe.Health = a.table.reportHealth() // Read after the version, so that it is at least as new.
 	if holdReason, switchError := a.table.getAlarms(); holdReason == "" && switchError == "" && fence.Epoch == probe.BackupEpoch {
 		probe.Version = fence.Version
 	}

@@ -32,12 +32,17 @@ type write struct {
 
 var writePool = sync.Pool{New: func() any { return new(write) }}
 
+func newWrite() *write {
+	next := writePool.Get().(*write)
+	next.backlog.Reset()
+	*next = write{backlog: next.backlog, batch: vswitch.Batch{Puts: next.batch.Puts[:0], Deletes: next.batch.Deletes[:0]}}
+	return next
+}
+
 // getPending returns the next write. The caller holds mutex.
 func (t *table) getPending() *write {
 	if t.pending == nil {
-		next := writePool.Get().(*write)
-		next.backlog.Reset()
-		t.pending, *next = next, write{backlog: next.backlog, batch: vswitch.Batch{Puts: next.batch.Puts[:0], Deletes: next.batch.Deletes[:0]}}
+		t.pending = newWrite()
 	}
 	return t.pending
 }
@@ -59,6 +64,7 @@ func (t *table) takeWrite() *write {
 		if next.affectsRequirements && t.host != nil {
 			t.host.SetRequirements(collectRequirements(t.input.Select(hasRequirements)))
 		}
+		t.deferLargeViews(next)
 	}
 	return next
 }
@@ -79,6 +85,7 @@ func (t *table) performWrite(next *write, mode vswitch.SynchronizeMode) (differe
 		t.pipeline.Diff(removed, added, &next.batch)
 		err = t.target.Apply(&next.batch)
 	}
+	defer t.continueSlices(err)
 	t.recordResult(err)
 	return difference, err
 }
@@ -153,7 +160,7 @@ func (t *table) flushAndUnlock(isRetry bool) (difference vswitch.Difference) {
 func (t *table) repair() {
 	t.mutex.Lock()
 	// These explain a difference: an interface that was plugged or unplugged, and input that has not been written.
-	isExpected := t.bindings != nil && !maps.Equal(t.bindings, t.target.GetBindings()) || t.pending != nil || t.switchError.Load() != nil
+	isExpected := t.bindings != nil && !maps.Equal(t.bindings, t.target.GetBindings()) || t.pending != nil || t.switchError.Load() != nil || t.slices.isPending.Load()
 	t.mutex.Unlock()
 	t.needsSynchronize.Store(true)
 	if difference := t.flush(true); difference != (vswitch.Difference{}) && t.switchError.Load() == nil {
@@ -205,6 +212,8 @@ func (t *table) writeContinuously(ctx context.Context) {
 			if t.host == nil || t.host.TakeReadBackRequest() || !t.writeBindings() {
 				t.repair()
 			}
+		case <-t.slices.signal:
+			t.writeSlice()
 		case <-retry:
 			retry = nil
 			t.repair()

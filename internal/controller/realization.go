@@ -67,7 +67,7 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 		return nil, err
 	}
 	lagging, duplicates := s.findAffectedHypervisors(snapshot, request, holders), map[string]bool{}
-	health := waitHealth{snapshot.CountResources(intent.KindHypervisor) > 1, map[string]*protocol.Health{}}
+	health := waitHealth{snapshot.CountResources(intent.KindHypervisor) > 1, map[string]*protocol.Health{}, s.newInactivePortTest(request)}
 	unexplained, requiredVersion := s.findUnexplainedSwitches(snapshot, request.Resources, lagging, earlierFormVersion)
 	apiserver.ReleaseEarly(ctx)
 	skipped := slices.Concat(removeInMaintenance(lagging, snapshot.GetSettings()), removeInMaintenance(unexplained, snapshot.GetSettings()))
@@ -156,7 +156,7 @@ func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging
 		health.record(hypervisors, response.Conditions)
 		s.machine.Removals.ConfirmVersion(version, response.Reached)
 		for _, hypervisor := range response.Reached {
-			if health.canForward(hypervisor) {
+			if health.canForward(hypervisor) && !health.isPending(hypervisor) {
 				delete(lagging, hypervisor)
 			}
 		}

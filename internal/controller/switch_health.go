@@ -39,6 +39,8 @@ type waitHealth struct {
 	// needsTunnel is false in a cluster of one hypervisor.
 	needsTunnel bool
 	switches    map[string]*protocol.Health
+	// isAwaited reports whether the call concerns a port in one of the inactive slots of hypervisor.
+	isAwaited func(hypervisor string, inactiveSlots []byte) bool
 }
 
 // record replaces what is known about hypervisors by conditions.
@@ -189,6 +191,8 @@ func findEndpointProblem(endpoint, peer traceEndpoint, providerNetwork uint32, c
 		return "dropped", fmt.Sprintf("%s cannot forward it: %s", endpoint.hypervisor, blocking.Message)
 	case condition.GetSwitchError() != "":
 		return "unknown", fmt.Sprintf("the agent of %s cannot write its table: %s", endpoint.hypervisor, condition.SwitchError)
+	case portstatus.HasSlot(health.GetInactiveSlots(), endpoint.slot):
+		return "dropped", fmt.Sprintf("the switch of %s is still getting the flows of port %s", endpoint.hypervisor, endpoint.port)
 	case portstatus.HasSlot(health.GetUnusableSlots(), endpoint.slot):
 		return "dropped", fmt.Sprintf("port %s has no usable interface on %s: %s", endpoint.port, endpoint.hypervisor,
 			portstatus.DescribeUnusablePort(health, endpoint.port))

@@ -38,6 +38,24 @@ func (e Entry) HasEqualKey(other Entry) bool {
 	return e.Key == other.Key && (e.wide == other.wide || e.compareWideKey(other) == 0)
 }
 
+// HashAddress is equal for any two entries of a network, of rules or of a remote group that can produce flows with equal keys.
+func (e Entry) HashAddress() uint32 {
+	address := uint64(uint32(e.Key))
+	// The key of a rule's flow has the index of the remote group, and not its number.
+	switch kind, remoteIndex := e.Kind(), uint64(uint16(e.Value)); {
+	case kind == KindRule && remoteIndex != 0:
+		address = remoteIndex<<32 | e.Key>>ruleKeyShift
+	case kind == KindRule:
+		address = e.Key
+	case kind == KindIPv6Rule && remoteIndex != 0:
+		address |= remoteIndex << 32
+	case e.IsWide():
+		address = e.wide.Value().key.High ^ e.wide.Value().key.Low
+	}
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return uint32((address ^ address>>32) * goldenRatio >> 32)
+}
+
 // wideWords is a wide entry: three words of its key, and three of its value.
 type wideWords [6]uint64
 

@@ -2140,8 +2140,10 @@ type Health struct {
 	UnreachablePeerCount uint32   `protobuf:"varint,5,opt,name=unreachable_peer_count,json=unreachablePeerCount,proto3" json:"unreachable_peer_count,omitempty"`
 	// The numbers of the provider networks that the switch needs and has no patch port to.
 	UnmappedNetworks []uint32 `protobuf:"varint,6,rep,packed,name=unmapped_networks,json=unmappedNetworks,proto3" json:"unmapped_networks,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Feature version 5. The local ports that forward nothing until the last slice of their view is written, in the form of unusable_slots.
+	InactiveSlots []byte `protobuf:"bytes,7,opt,name=inactive_slots,json=inactiveSlots,proto3" json:"inactive_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -2212,6 +2214,13 @@ func (x *Health) GetUnreachablePeerCount() uint32 {
 func (x *Health) GetUnmappedNetworks() []uint32 {
 	if x != nil {
 		return x.UnmappedNetworks
+	}
+	return nil
+}
+
+func (x *Health) GetInactiveSlots() []byte {
+	if x != nil {
+		return x.InactiveSlots
 	}
 	return nil
 }
@@ -2481,14 +2490,15 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06health\x18\v \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\x12#\n" +
 	"\rsetup_changes\x18\f \x03(\tR\fsetupChanges\x12-\n" +
 	"\x12unknown_interfaces\x18\r \x03(\tR\x11unknownInterfaces\x121\n" +
-	"\x15has_feature_version_4\x18\x0e \x01(\bR\x12hasFeatureVersion4\"\x9f\x02\n" +
+	"\x15has_feature_version_4\x18\x0e \x01(\bR\x12hasFeatureVersion4\"\xc6\x02\n" +
 	"\x06Health\x129\n" +
 	"\bproblems\x18\x01 \x03(\v2\x1d.holdfast.protocol.v1.ProblemR\bproblems\x12%\n" +
 	"\x0eunusable_slots\x18\x02 \x01(\fR\runusableSlots\x12#\n" +
 	"\rlimited_slots\x18\x03 \x01(\fR\flimitedSlots\x12+\n" +
 	"\x11unreachable_peers\x18\x04 \x03(\aR\x10unreachablePeers\x124\n" +
 	"\x16unreachable_peer_count\x18\x05 \x01(\rR\x14unreachablePeerCount\x12+\n" +
-	"\x11unmapped_networks\x18\x06 \x03(\rR\x10unmappedNetworks\"\xe7\x01\n" +
+	"\x11unmapped_networks\x18\x06 \x03(\rR\x10unmappedNetworks\x12%\n" +
+	"\x0einactive_slots\x18\a \x01(\fR\rinactiveSlots\"\xe7\x01\n" +
 	"\aProblem\x129\n" +
 	"\x05scope\x18\x01 \x01(\x0e2#.holdfast.protocol.v1.Problem.ScopeR\x05scope\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x18\n" +

@@ -586,6 +586,11 @@ func (m *Health) CloneVT() *Health {
 		copy(tmpContainer, rhs)
 		r.UnmappedNetworks = tmpContainer
 	}
+	if rhs := m.InactiveSlots; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.InactiveSlots = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1505,6 +1510,9 @@ func (this *Health) EqualVT(that *Health) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if string(this.InactiveSlots) != string(that.InactiveSlots) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3256,6 +3264,13 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.InactiveSlots) > 0 {
+		i -= len(m.InactiveSlots)
+		copy(dAtA[i:], m.InactiveSlots)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InactiveSlots)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.UnmappedNetworks) > 0 {
 		var pksize2 int
 		for _, num := range m.UnmappedNetworks {
@@ -4063,6 +4078,10 @@ func (m *Health) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.InactiveSlots)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8497,6 +8516,40 @@ func (m *Health) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnmappedNetworks", wireType)
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InactiveSlots", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InactiveSlots = append(m.InactiveSlots[:0], dAtA[iNdEx:postIndex]...)
+			if m.InactiveSlots == nil {
+				m.InactiveSlots = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -58,6 +58,7 @@ type Batch struct {
 	Fence   Fence
 	Puts    []flow.Flow // Flows to add, or to replace the flow with the same key.
 	Deletes []flow.Key
+	Slicing Slicing
 }
 
 // Difference counts the writes that turn one table into another.

@@ -149,8 +149,9 @@ func (c *checker) checkSwitches(subscriptions map[string][]subscription) {
 		own.batches = batches
 		c.checkCompleteness(log, batches)
 		c.checkFencing(hypervisor, batches)
-		c.checkDeliveries(hypervisor, batches, &own.expected)
-		redundantWrites, sweeps := c.checkWrites(hypervisor, batches, &own.expected), listSweeps(hypervisor, batches)
+		redundantWrites, lateArrivals := c.checkWrites(hypervisor, batches, &own.expected, subscriptions[hypervisor])
+		c.checkDeliveries(hypervisor, batches, &own.expected, lateArrivals)
+		sweeps := listSweeps(hypervisor, batches)
 
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -12,7 +12,7 @@ import (
 const deliveryBound = 5 * time.Second
 
 // checkDeliveries checks that one switch applied each transaction that affects it, in time.
-func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, expected *timeline) {
+func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, expected *timeline, lateArrivals map[step]history.Time) {
 	report := c.violations.newFirstOnlyReporter()
 	destination := c.newDestination(hypervisor)
 	var outages []history.Outage
@@ -25,7 +25,7 @@ func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, ex
 			report(KindUndeliveredChange, "version %d affects %s, which never applied it", state.version, hypervisor)
 			continue
 		}
-		tally, arrived := &c.tallies[state.step], batches[0].Time
+		tally, arrived := &c.tallies[state.step], max(batches[0].Time, lateArrivals[state.step])
 		tally.recordArrival(arrived, destination)
 		if arrived.Add(c.options.ClockUncertainty+time.Microsecond) < tally.sent {
 			report(KindMissingEvidence, "%s applied version %d %s before it was sent: the clocks or the versions are wrong",

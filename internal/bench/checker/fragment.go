@@ -6,6 +6,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
@@ -25,6 +26,10 @@ type lifetime struct {
 // lifetimes are in ascending order of first.
 type fragment struct {
 	lifetimes []lifetime
+	// id is 0 unless the fragment is of a partition. edges has its references, and ports the local ports of an entry.PartitionLocalPorts.
+	id    entry.PartitionID
+	edges []edgeEvent
+	ports []localPort
 	// isSubtracted says that a subscriber lacks the flows, which are among staticFlows.
 	isSubtracted bool
 

@@ -133,7 +133,7 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 		}
 		for _, hypervisor := range [...]uint32{resource.Hypervisor, resource.Target.Hypervisor} {
 			if hypervisor != 0 {
-				touch(entry.PartitionLocalPorts, hypervisor)
+				m.recordLocalPort(touch(entry.PartitionLocalPorts, hypervisor).fragment, event, resource, resource.GetSlot(hypervisor))
 				m.changedViews = append(m.changedViews, hypervisor)
 			}
 		}
@@ -142,6 +142,7 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 
 func (m *tenantModel) finishStep(now step) {
 	if len(m.references) > 0 {
+		recordEdges(m.references, now)
 		clear(m.references)
 		m.changedViews = slices.AppendSeq(m.changedViews, maps.Keys(m.hypervisors))
 	}

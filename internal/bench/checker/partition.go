@@ -31,7 +31,7 @@ type partition struct {
 }
 
 func newPartition(id entry.PartitionID) *partition {
-	return &partition{id: id, fragment: &fragment{}, resources: map[resourceKey]intent.Resource{}, current: map[flow.Flow]int{}}
+	return &partition{id: id, fragment: &fragment{id: id}, resources: map[resourceKey]intent.Resource{}, current: map[flow.Flow]int{}}
 }
 
 func (p *partition) recordEvent(event resourceEvent) {

@@ -90,14 +90,19 @@ func (t *timeline) findState(version uint64, hint int) int {
 // countDifference returns the number of flow keys whose value differs between two states.
 func (t *timeline) countDifference(from, to int) uint64 {
 	older, newer := t.states[min(from, to)], t.states[max(from, to)]
-	transitions := t.transitions[older.transitionCount:newer.transitionCount]
-	var eventCount uint64
+	return t.countTransitionWrites(t.transitions[older.transitionCount:newer.transitionCount])
+}
+
+// countTransitionWrites returns the number of flow keys whose value the net effect of transitions changes.
+func (t *timeline) countTransitionWrites(transitions []transition) uint64 {
+	var eventCount, growth int64
 	for _, next := range transitions {
-		eventCount += uint64(next.getEventCount())
+		_, addedCount := next.getNetChange()
+		eventCount, growth = eventCount+int64(next.getEventCount()), growth+addedCount
 	}
 	// If all events are additions, or all are removals, each is of another key.
-	if newer.flowCount == older.flowCount+eventCount || older.flowCount == newer.flowCount+eventCount {
-		return eventCount
+	if max(growth, -growth) == eventCount {
+		return uint64(eventCount)
 	}
 	t.scratch = t.scratch[:0]
 	for _, next := range transitions {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -52,7 +51,7 @@ func TestRecorderLogsWhatTheSwitchAccepts(t *testing.T) {
 		{Epoch: 8, Version: 9, Writes: vswitch.Difference{Modifies: 1}, IdenticalWrites: 1, Digest: digest(a, changedB)},
 		{Epoch: 8, Version: 10, Writes: vswitch.Difference{Deletes: 1}, Digest: digest(changedB)},
 	}
-	if !slices.Equal(batches, expected) || log.FinalDigest != digest(changedB) || log.Final.RejectedBatches != 1 {
+	if !reflect.DeepEqual(batches, expected) || log.FinalDigest != digest(changedB) || log.Final.RejectedBatches != 1 {
 		t.Errorf("got batches %+v and final state %+v, expected %+v and one rejection", batches, log.Final, expected)
 	}
 }
@@ -65,7 +64,7 @@ func TestEncodingKeepsRegressionsAndDetectsTruncation(t *testing.T) {
 		expected[index].Time += 500
 	}
 	log := SwitchLog{Encoded: encoder.Bytes(), ClockOffset: 500}
-	if batches, err := log.AppendBatches(nil); err != nil || !slices.Equal(batches, expected) {
+	if batches, err := log.AppendBatches(nil); err != nil || !reflect.DeepEqual(batches, expected) {
 		t.Errorf("got %+v, %v, expected %+v", batches, err, expected)
 	}
 	for len(log.Encoded) > 0 {

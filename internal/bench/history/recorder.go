@@ -19,6 +19,7 @@ type Recorder struct {
 	mutex    sync.Mutex
 	previous vswitch.State
 	encoder  BatchEncoder
+	views    openViews
 }
 
 var _ vswitch.Switch = (*Recorder)(nil)
@@ -38,7 +39,7 @@ func (r *Recorder) Apply(batch *vswitch.Batch) error {
 	prefetch.Slice(r.encoder.encoded[max(len(r.encoder.encoded)-1, 0):min(len(r.encoder.encoded)+maxEncodedBatchSize/2, cap(r.encoder.encoded))])
 	err := r.Switch.Apply(batch)
 	if err == nil {
-		r.recordBatch()
+		r.recordBatch(r.views.addBatch(batch))
 	}
 	return err
 }
@@ -49,12 +50,12 @@ func (r *Recorder) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vs
 	defer r.mutex.Unlock()
 	difference, err := r.Switch.Synchronize(fence, desired, mode)
 	if err == nil && mode != vswitch.DryRun {
-		r.recordBatch()
+		r.recordBatch(r.views.closeAll(), 0)
 	}
 	return difference, err
 }
 
-func (r *Recorder) recordBatch() {
+func (r *Recorder) recordBatch(slicing vswitch.Slicing, portWriteCount uint64) {
 	digest, state := r.GetDigest()
 	r.encoder.Append(Batch{
 		Time: Now(), Epoch: state.Fence.Epoch, Version: state.Fence.Version,
@@ -64,7 +65,7 @@ func (r *Recorder) recordBatch() {
 			Deletes:  state.Writes.Deletes - r.previous.Writes.Deletes,
 		},
 		IdenticalWrites: state.IdenticalWrites - r.previous.IdenticalWrites,
-		Digest:          digest,
+		Digest:          digest, Slicing: slicing, PortWriteCount: portWriteCount,
 	})
 	r.previous = state
 }

@@ -23,6 +23,14 @@ type Batch struct {
 	IdenticalWrites uint64
 	// Digest is that of the whole table after the write.
 	Digest flow.Digest
+	// Slicing is the agent's declaration. PortWriteCount is the number of the flows of a slice that activate a port.
+	vswitch.Slicing
+	PortWriteCount uint64
+}
+
+// CountWrites includes those that changed nothing.
+func (b *Batch) CountWrites() uint64 {
+	return b.Writes.Adds + b.Writes.Modifies + b.Writes.Deletes + b.IdenticalWrites
 }
 
 // SwitchLog is the record of one switch, from its empty table onward.
@@ -44,6 +52,7 @@ type SwitchLog struct {
 const (
 	hasEpoch = 1 << iota
 	hasWrites
+	hasSlicing
 )
 
 // BatchEncoder builds SwitchLog.Encoded. The zero value is an empty log.
@@ -71,6 +80,9 @@ func (e *BatchEncoder) Append(batch Batch) {
 	if len(e.encoded) > chunkSize-maxEncodedBatchSize {
 		e.chunks, e.encoded = append(e.chunks, e.encoded), make([]byte, 0, chunkSize)
 	}
+	if !batch.IsEmpty() {
+		flags |= hasSlicing
+	}
 	encoded := append(e.encoded, flags)
 	encoded = binary.AppendUvarint(encoded, uint64(batch.Time/1000-e.previous.Time/1000))
 	encoded = binary.AppendUvarint(encoded, batch.Version-e.previous.Version) // Wraps if the version falls.
@@ -82,6 +94,9 @@ func (e *BatchEncoder) Append(batch Batch) {
 			encoded = binary.AppendUvarint(encoded, count)
 		}
 		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(batch.Digest))
+	}
+	if flags&hasSlicing != 0 {
+		encoded = appendSlicing(encoded, &batch)
 	}
 	e.encoded, e.previous = encoded, batch
 }
@@ -116,6 +131,10 @@ func (l *SwitchLog) AppendBatches(batches []Batch) ([]Batch, error) {
 			if !truncated {
 				batch.Digest, remaining = flow.Digest(binary.LittleEndian.Uint64(remaining)), remaining[8:]
 			}
+		}
+		batch.Slicing, batch.PortWriteCount = vswitch.Slicing{}, 0
+		if flags&hasSlicing != 0 {
+			readSlicing(&batch, readUvarint)
 		}
 		if truncated {
 			return batches, fmt.Errorf("log of switch %q is truncated or corrupt at byte %d", l.Hypervisor, len(l.Encoded)-len(remaining))

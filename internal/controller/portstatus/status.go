@@ -156,7 +156,7 @@ func (b *Binding) computeState(hypervisor string, slot uint16, report Switch) (s
 		return StateDown, blocking.Message
 	case condition.SwitchError != "":
 		return StateUnknown, "the agent cannot write its table: " + condition.SwitchError
-	case report.Version < b.getSwitchVersion():
+	case report.Version < b.getSwitchVersion(), HasSlot(condition.Health.GetInactiveSlots(), slot):
 		return StatePending, ReasonPending
 	case b.IsDisabled:
 		return StateDown, ReasonDisabled

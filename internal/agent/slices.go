@@ -1,0 +1,132 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/nalora-cloud/holdfast/internal/agent/slicing"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/reconcile"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+// This file writes the views that package slicing has deferred.
+
+type sliceState struct {
+	// table.writeLock guards scheduler and fence, which is that of the last write.
+	scheduler slicing.Scheduler
+	fence     vswitch.Fence
+	// signal wakes the writer for the next slice.
+	signal        chan struct{}
+	isPending     atomic.Bool
+	inactiveSlots atomic.Pointer[[]uint16]
+	// reportActivation follows each change of inactiveSlots that drops a slot. It must not block.
+	reportActivation func()
+}
+
+func (s *sliceState) getInactiveSlots() []uint16 {
+	if slots := s.inactiveSlots.Load(); slots != nil {
+		return *slots
+	}
+	return nil
+}
+
+// reportActivation sends a Probe, for which a wait or a port's status would otherwise need up to a second.
+func (a *Agent) reportActivation() {
+	go func() { // The caller holds writeLock.
+		a.mutex.Lock()
+		current := a.session
+		a.mutex.Unlock()
+		if current != nil {
+			current.isReportRequested.Store(true)
+			current.update(func(*selector) { current.contact.nextProbe = 0 })
+		}
+	}()
+}
+
+// deferLargeViews leaves in next only what cannot wait. It requires writeLock and mutex.
+func (t *table) deferLargeViews(next *write) {
+	t.slices.fence = next.batch.Fence
+	if next.isWholeTable {
+		t.slices.scheduler.Reset()
+		return
+	}
+	var records slicing.Write
+	records.Removed, records.Added = next.backlog.GetDifference()
+	if !t.slices.scheduler.Defer(&records, t.input.Select) {
+		return
+	}
+	next.setRecords(&records)
+	// A Probe with the version of next must already name the ports that it leaves inactive.
+	slots := slices.Concat(t.slices.getInactiveSlots(), t.slices.scheduler.ListInactiveSlots())
+	t.slices.inactiveSlots.Store(&slots)
+}
+
+func (w *write) setRecords(records *slicing.Write) {
+	w.backlog.Reset()
+	w.backlog.Add(&reconcile.Change{Removed: records.Removed, Added: records.Added})
+	w.batch.Slicing = records.Slicing
+}
+
+// continueSlices follows each write, whose result is err. It requires writeLock.
+func (t *table) continueSlices(err error) {
+	if err != nil {
+		return // The retry writes the whole table.
+	}
+	isPending := t.slices.scheduler.IsPending()
+	if t.slices.isPending.Store(isPending); isPending {
+		wait.Signal(t.slices.signal)
+	}
+	if reported := t.slices.getInactiveSlots(); len(reported) > 0 {
+		slots := t.slices.scheduler.ListInactiveSlots()
+		t.slices.inactiveSlots.Store(&slots)
+		if slices.ContainsFunc(reported, func(slot uint16) bool { return !slices.Contains(slots, slot) }) {
+			t.slices.reportActivation()
+		}
+	}
+}
+
+// writeSlice writes the next slice, and then a change that has arrived meanwhile.
+func (t *table) writeSlice() {
+	t.writeLock <- struct{}{}
+	t.mutex.Lock()
+	// An agent that has left its master writes nothing more in that epoch. The next sweep continues the slices.
+	isCurrent := t.input.IsStreaming() && t.input.GetFence().Epoch == t.slices.fence.Epoch
+	t.mutex.Unlock()
+	if isCurrent {
+		t.performSlice()
+	}
+	<-t.writeLock
+	select {
+	case <-t.changeSignal:
+		t.flush(false)
+	default:
+	}
+}
+
+// performSlice reports whether there was a slice. It requires writeLock.
+func (t *table) performSlice() bool {
+	if !t.slices.scheduler.IsPending() || t.needsSynchronize.Load() {
+		return false
+	}
+	next := newWrite()
+	var records slicing.Write
+	records.Removed, records.Added = next.backlog.GetDifference() // They are empty, and have capacity.
+	t.slices.scheduler.TakeSlice(&records)
+	next.setRecords(&records)
+	next.batch.Fence = t.slices.fence
+	_, _ = t.performWrite(next, vswitch.Fenced) // switchError reports a failure.
+	return true
+}
+
+// reportHealth returns nil if there is nothing to report. A caller that reports a version must read that first.
+func (t *table) reportHealth() *protocol.Health {
+	health := convertHealth(t.getHealth())
+	if slots := t.slices.getInactiveSlots(); len(slots) > 0 {
+		health = cmp.Or(health, &protocol.Health{})
+		health.InactiveSlots = encodeSlots(slots)
+	}
+	return health
+}

@@ -1,0 +1,107 @@
+package slicing
+
+import "github.com/nalora-cloud/holdfast/internal/entry"
+
+type partitionSet map[entry.PartitionID]bool
+
+// graph says which partitions the packets of each local port can reach. It is derived from the entries of a view.
+type graph struct {
+	// partitions has those of the view.
+	partitions partitionSet
+	// roots is indexed by slot.
+	roots map[uint16][]entry.PartitionID
+	edges map[entry.PartitionID][]entry.PartitionID
+	// publicNetworks has the provider networks of the local public addresses. Their flows apply
+	// whether a port is active or not, and can have the keys of those of the network's partition.
+	publicNetworks []uint32
+	// permitsSlices is false before feature version 5, when a controller may not know of inactive ports.
+	permitsSlices bool
+}
+
+func hasEdges(id entry.PartitionID) bool {
+	kind := id.Kind()
+	return kind == entry.PartitionLocalPorts || kind == entry.PartitionRouter || kind == entry.PartitionRules
+}
+
+func affectsReachability(record entry.Record) bool {
+	return hasEdges(record.Partition) || record.Kind() == entry.KindConjunction
+}
+
+// isSliceable reports whether the flows of the partition apply only to the packets of ports that reach it.
+func isSliceable(id entry.PartitionID) bool {
+	switch id.Kind() {
+	case entry.PartitionNetwork, entry.PartitionPublicAddresses, entry.PartitionRules, entry.PartitionSources, entry.PartitionDestinations:
+		return true
+	}
+	return false
+}
+
+func readGraph(selectInput Selector) *graph {
+	g := &graph{partitions: partitionSet{}, roots: map[uint16][]entry.PartitionID{}, edges: map[entry.PartitionID][]entry.PartitionID{}}
+	for record := range selectInput(func(id entry.PartitionID) bool {
+		g.partitions[id] = true
+		return hasEdges(id)
+	}) {
+		g.addRecord(record)
+	}
+	return g
+}
+
+func (g *graph) addRecord(record entry.Record) {
+	switch record.Kind() {
+	case entry.KindPipelineOptions:
+		g.permitsSlices = true
+	case entry.KindPortNetwork:
+		port := record.PortNetwork()
+		g.roots[port.Slot] = append(g.roots[port.Slot], entry.NewPartitionID(entry.PartitionNetwork, port.Network), entry.NewPartitionID(entry.PartitionPublicAddresses, port.Network))
+	case entry.KindPortGroup:
+		port := record.PortGroup()
+		g.roots[port.Slot] = append(g.roots[port.Slot], entry.NewPartitionID(entry.PartitionRules, port.Group))
+	case entry.KindFloatingIP:
+		g.publicNetworks = append(g.publicNetworks, record.FloatingIP().Network)
+	case entry.KindNeighbor:
+		if address, isLocal := record.Neighbor().AsLocalAddress(); isLocal {
+			g.publicNetworks = append(g.publicNetworks, address.Network)
+		}
+	case entry.KindRouterInterface:
+		g.addInterface(record.Partition, record.RouterInterface().Network)
+	case entry.KindIPv6Interface:
+		g.addInterface(record.Partition, record.IPv6Interface().Network)
+	case entry.KindRule:
+		g.addRule(record.Partition, record.Rule().RemoteGroup, record.Rule().Egress)
+	case entry.KindIPv6Rule:
+		g.addRule(record.Partition, record.IPv6Rule().RemoteGroup, record.IPv6Rule().Egress)
+	}
+}
+
+func (g *graph) addInterface(router entry.PartitionID, number uint32) {
+	network := entry.NewPartitionID(entry.PartitionNetwork, number)
+	g.edges[network], g.edges[router] = append(g.edges[network], router), append(g.edges[router], network)
+}
+
+func (g *graph) addRule(rules entry.PartitionID, remoteGroup uint32, isEgress bool) {
+	kind := entry.PartitionSources
+	if isEgress {
+		kind = entry.PartitionDestinations
+	}
+	if remoteGroup != 0 {
+		g.edges[rules] = append(g.edges[rules], entry.NewPartitionID(kind, remoteGroup))
+	}
+}
+
+func (g *graph) addPublicNetworks(set partitionSet) {
+	for _, network := range g.publicNetworks {
+		set[entry.NewPartitionID(entry.PartitionNetwork, network)] = true
+	}
+}
+
+// addReached adds to reached what the port in slot reaches, and returns it. reached must be closed under the edges.
+func (g *graph) addReached(reached partitionSet, slot uint16) partitionSet {
+	for stack := append([]entry.PartitionID(nil), g.roots[slot]...); len(stack) > 0; {
+		id := stack[len(stack)-1]
+		if stack = stack[:len(stack)-1]; !reached[id] {
+			reached[id], stack = true, append(stack, g.edges[id]...)
+		}
+	}
+	return reached
+}

@@ -1,0 +1,294 @@
+// Package slicing divides the flow writes of a large view that enters or leaves a switch into slices, between which
+// the agent writes its other changes. It performs no I/O. See journal/sliced-views.md.
+//
+// It defers only the records of partitions that no active port reaches, so no packet sees a partial view.
+// A new port that reaches such a partition stays inactive: its entry.PortNetwork is written with the last slice.
+package slicing
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// DefaultSliceSize, in records, takes Open vSwitch about 20 ms.
+const DefaultSliceSize = 1536
+
+// Selector is reconcile.Input.Select.
+type Selector func(isSelected func(entry.PartitionID) bool) iter.Seq[entry.Record]
+
+// Write is the records of one batch, as in a reconcile.Change, and what the batch does to the pending views.
+type Write struct {
+	Removed, Added []entry.Record
+	vswitch.Slicing
+}
+
+// Scheduler holds what a switch lacks of the writes that it has seen. The zero value is empty. It is not safe for concurrent use.
+type Scheduler struct {
+	// SliceSize is the number of records of a slice, or 0 for DefaultSliceSize. Up to two slices are written at once.
+	SliceSize int
+
+	// views is in the order of their IDs.
+	views       []*pendingView
+	byPartition map[entry.PartitionID]*pendingView
+	lastID      uint32
+	// inactivePorts is indexed by slot.
+	inactivePorts map[uint16]inactivePort
+}
+
+type inactivePort struct {
+	record  entry.Record
+	awaited []*pendingView
+}
+
+func (s *Scheduler) getSliceSize() int { return cmp.Or(s.SliceSize, DefaultSliceSize) }
+
+func (s *Scheduler) isLarge(recordCount int) bool { return recordCount > 2*s.getSliceSize() }
+
+// IsPending reports whether TakeSlice has a write.
+func (s *Scheduler) IsPending() bool { return len(s.views) > 0 }
+
+// ListInactiveSlots returns the slots of the ports that wait for a slice, in ascending order.
+func (s *Scheduler) ListInactiveSlots() []uint16 { return slices.Sorted(maps.Keys(s.inactivePorts)) }
+
+// Reset forgets all that is pending, for a caller that writes the whole table.
+func (s *Scheduler) Reset() { *s = Scheduler{SliceSize: s.SliceSize, lastID: s.lastID} }
+
+// Defer takes from next the records that can wait, and adds those that no longer can. selectInput is the view after next.
+// It returns false if next is certainly unchanged.
+func (s *Scheduler) Defer(next *Write, selectInput Selector) bool {
+	isLarge := s.isLarge(len(next.Removed) + len(next.Added))
+	if !isLarge && !s.IsPending() {
+		return false
+	}
+	if isLarge || slices.ContainsFunc(next.Removed, affectsReachability) || slices.ContainsFunc(next.Added, affectsReachability) {
+		s.plan(next, readGraph(selectInput))
+	}
+	if s.IsPending() {
+		s.distribute(next)
+	}
+	return true
+}
+
+// plan closes the views that an active port reaches, opens new ones, and decides which ports are inactive.
+func (s *Scheduler) plan(next *Write, input *graph) {
+	newPorts := s.takeNewPorts(next)
+	urgent, awaited := s.findCollisions(next), partitionSet{}
+	input.addPublicNetworks(urgent)
+	reached := make(map[uint16]partitionSet, len(newPorts))
+	for slot := range input.roots {
+		if _, isNew := newPorts[slot]; isNew {
+			reached[slot] = input.addReached(partitionSet{}, slot)
+			maps.Copy(awaited, reached[slot])
+		}
+	}
+	active := partitionSet{}
+	for slot := range input.roots {
+		if reached[slot] == nil {
+			input.addReached(active, slot)
+		}
+	}
+	// A partition that no port explains has another user, such as a gateway.
+	isUrgent := func(id entry.PartitionID) bool {
+		return !input.permitsSlices || urgent[id] || active[id] || input.partitions[id] && !awaited[id]
+	}
+	var closed []entry.PartitionID
+	for _, view := range slices.Clone(s.views) {
+		if slices.ContainsFunc(view.Partitions, isUrgent) {
+			s.closeView(view, next)
+			closed = append(closed, view.Partitions...)
+		}
+	}
+
+	counts := countByPartition(next)
+	for _, id := range closed {
+		delete(counts, id)
+	}
+	maps.DeleteFunc(counts, func(id entry.PartitionID, _ int) bool {
+		return !isSliceable(id) || isUrgent(id) || s.byPartition[id] != nil
+	})
+	s.inactivePorts = map[uint16]inactivePort{}
+	slots := slices.Sorted(maps.Keys(newPorts))
+	for _, slot := range slots {
+		s.openView(next, counts, func(id entry.PartitionID) bool { return reached[slot][id] })
+	}
+	s.openView(next, counts, func(id entry.PartitionID) bool { return !awaited[id] })
+	for _, slot := range slots {
+		port := inactivePort{record: newPorts[slot]}
+		for id := range reached[slot] {
+			if view := s.byPartition[id]; view != nil && !slices.Contains(port.awaited, view) {
+				port.awaited = append(port.awaited, view)
+			}
+		}
+		if len(port.awaited) > 0 {
+			s.inactivePorts[slot] = port
+		} else {
+			next.Added = append(next.Added, port.record)
+		}
+	}
+}
+
+// takeNewPorts returns the entry.PortNetwork of each port that the switch lacks, by slot, and removes those from next.
+func (s *Scheduler) takeNewPorts(next *Write) map[uint16]entry.Record {
+	newPorts, isReplaced := map[uint16]entry.Record{}, map[uint16]bool{}
+	for slot, port := range s.inactivePorts {
+		newPorts[slot] = port.record
+	}
+	next.Removed = slices.DeleteFunc(next.Removed, func(record entry.Record) bool {
+		if record.Kind() != entry.KindPortNetwork {
+			return false
+		}
+		slot := record.PortNetwork().Slot
+		_, isInactive := newPorts[slot]
+		delete(newPorts, slot)
+		isReplaced[slot] = !isInactive
+		return isInactive
+	})
+	next.Added = slices.DeleteFunc(next.Added, func(record entry.Record) bool {
+		isNew := record.Kind() == entry.KindPortNetwork && !isReplaced[record.PortNetwork().Slot]
+		if isNew {
+			newPorts[record.PortNetwork().Slot] = record
+		}
+		return isNew
+	})
+	return newPorts
+}
+
+// findCollisions returns the partitions of remote groups that succeed each other at one index of a tenant.
+// The flows of their members can have equal keys, so they must be in one batch.
+func (s *Scheduler) findCollisions(next *Write) partitionSet {
+	collisions, holders := partitionSet{}, map[[2]uint64]entry.PartitionID{}
+	visit := func(records []entry.Record) {
+		for _, record := range records {
+			if record.Kind() != entry.KindConjunction {
+				continue
+			}
+			key := [2]uint64{uint64(record.Partition.Kind()), record.Value}
+			if other, found := holders[key]; found && other != record.Partition {
+				collisions[other], collisions[record.Partition] = true, true
+			}
+			holders[key] = record.Partition
+		}
+	}
+	for _, view := range s.views {
+		visit(view.conjunctions)
+	}
+	visit(next.Removed)
+	visit(next.Added)
+	return collisions
+}
+
+func countByPartition(next *Write) map[entry.PartitionID]int {
+	counts := map[entry.PartitionID]int{}
+	for _, records := range [...][]entry.Record{next.Removed, next.Added} {
+		for run := range splitRuns(records) {
+			counts[run[0].Partition] += len(run)
+		}
+	}
+	return counts
+}
+
+// splitRuns yields the longest runs of records with one partition.
+func splitRuns(records []entry.Record) iter.Seq[[]entry.Record] {
+	return func(yield func([]entry.Record) bool) {
+		for start, end := 0, 0; start < len(records); start = end {
+			for id := records[start].Partition; end < len(records) && records[end].Partition == id; {
+				end++
+			}
+			if !yield(records[start:end]) {
+				return
+			}
+		}
+	}
+}
+
+// openView makes the selected partitions of counts a pending view, if they have enough records, and then deletes them from counts.
+func (s *Scheduler) openView(next *Write, counts map[entry.PartitionID]int, isSelected func(entry.PartitionID) bool) {
+	var partitions []entry.PartitionID
+	recordCount := 0
+	for id, count := range counts {
+		if isSelected(id) {
+			partitions, recordCount = append(partitions, id), recordCount+count
+		}
+	}
+	if !s.isLarge(recordCount) {
+		return
+	}
+	slices.Sort(partitions)
+	s.lastID++
+	view := newPendingView(vswitch.PendingView{ID: s.lastID, Partitions: partitions}, recordCount, s.getSliceSize())
+	s.views, next.Opened = append(s.views, view), append(next.Opened, view.PendingView)
+	if s.byPartition == nil {
+		s.byPartition = map[entry.PartitionID]*pendingView{}
+	}
+	for _, id := range partitions {
+		s.byPartition[id] = view
+		delete(counts, id)
+	}
+}
+
+// closeView adds all that view has left to next.
+func (s *Scheduler) closeView(view *pendingView, next *Write) {
+	for view.recordCount > 0 {
+		view.takeBucket(next)
+	}
+	next.Removed, next.Added = cancelEqualRecords(next.Removed, next.Added)
+	next.Closed = append(next.Closed, view.ID)
+	s.views = slices.DeleteFunc(s.views, func(other *pendingView) bool { return other == view })
+	for _, id := range view.Partitions {
+		delete(s.byPartition, id)
+	}
+}
+
+// distribute moves the records of the pending partitions from next to their views.
+func (s *Scheduler) distribute(next *Write) {
+	for side, records := range [...]*[]entry.Record{sideRemoved: &next.Removed, sideAdded: &next.Added} {
+		kept := (*records)[:0]
+		for run := range splitRuns(*records) {
+			if view := s.byPartition[run[0].Partition]; view != nil {
+				view.addRecords(side, run)
+			} else {
+				kept = append(kept, run...)
+			}
+		}
+		*records = kept
+	}
+}
+
+// TakeSlice appends the next slice to the empty next. It requires IsPending.
+// It prefers the smallest view that a port waits for, and activates that port with the last one.
+func (s *Scheduler) TakeSlice(next *Write) {
+	isUnawaited := map[*pendingView]int{}
+	for _, view := range s.views {
+		isUnawaited[view] = 1
+	}
+	for _, port := range s.inactivePorts {
+		for _, view := range port.awaited {
+			isUnawaited[view] = 0
+		}
+	}
+	view := slices.MinFunc(s.views, func(a, b *pendingView) int {
+		return cmp.Or(cmp.Compare(isUnawaited[a], isUnawaited[b]), cmp.Compare(a.recordCount, b.recordCount))
+	})
+	if view.recordCount > s.getSliceSize() {
+		for len(next.Removed)+len(next.Added) <= s.getSliceSize()*3/4 && view.recordCount > 0 {
+			view.takeBucket(next)
+		}
+		next.Removed, next.Added = cancelEqualRecords(next.Removed, next.Added)
+		next.SliceOf = view.ID
+		return
+	}
+	s.closeView(view, next)
+	for slot, port := range s.inactivePorts {
+		port.awaited = slices.DeleteFunc(port.awaited, func(other *pendingView) bool { return other == view })
+		s.inactivePorts[slot] = port
+		if len(port.awaited) == 0 {
+			next.Added = append(next.Added, port.record)
+			delete(s.inactivePorts, slot)
+		}
+	}
+}

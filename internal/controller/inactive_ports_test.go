@@ -1,0 +1,126 @@
+package controller_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/pki"
+	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/memory"
+)
+
+// slowSwitch takes flowWriteDuration for each flow of a batch.
+type slowSwitch struct{ *memory.Switch }
+
+const flowWriteDuration = 2 * time.Millisecond
+
+func (s slowSwitch) Apply(batch *vswitch.Batch) error {
+	time.Sleep(time.Duration(len(batch.Puts)+len(batch.Deletes)) * flowWriteDuration)
+	return s.Switch.Apply(batch)
+}
+
+// startSlowAgent runs the agent of hv-0 with slices of 20 ms.
+func (f *fixture) startSlowAgent() slowSwitch {
+	authority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())
+	f.requireNoError(err)
+	target := slowSwitch{memory.New()}
+	config := agent.Config{Hypervisor: "hv-0", Switch: target, SliceSize: 10, Logger: slog.New(slog.DiscardHandler)}
+	config.Credentials, err = authority.Issue(pki.Identity{Role: pki.RoleAgent, Name: config.Hypervisor})
+	f.requireNoError(err)
+	for _, controller := range f.Controllers {
+		config.Controllers = append(config.Controllers, agent.Controller{Name: controller.Name, Address: controller.AgentAddress})
+	}
+	created, err := agent.New(config)
+	f.requireNoError(err)
+	ctx, cancel := context.WithCancel(f.ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = created.Run(ctx) // It ends with ctx.
+	}()
+	f.t.Cleanup(func() {
+		cancel()
+		<-done
+	})
+	return target
+}
+
+func TestLargeViewDelaysOnlyItsOwnPort(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	const largePortCount, largeViewDuration = 1500, 2 * 1500 * flowWriteDuration
+	f := startFixture(t, cluster.Options{VoterCount: 3})
+	putLargePort := func(index int, hypervisor string) *holdfastv1.Operation {
+		return intenttest.Put(&holdfastv1.Port{
+			Id: fmt.Sprint("large-", index), Network: "large", Hypervisor: hypervisor,
+			Mac: fmt.Sprintf("02:00:00:00:%02x:%02x", index>>8, index&255), Ips: []string{fmt.Sprintf("10.1.%d.%d", 1+index>>8, index&255)},
+		})
+	}
+	operations := []*holdfastv1.Operation{
+		putHypervisor(0), putHypervisor(1), putNetwork("shared", "10.0.0.0/24"), putPort(0),
+		intenttest.Put(&holdfastv1.Network{Id: "large", Tenant: "large", Cidrs: []string{"10.1.0.0/16"}}),
+	}
+	for index := range largePortCount {
+		operations = append(operations, putLargePort(index, "hv-1"))
+	}
+	version, target, service := f.apply(operations...), f.startSlowAgent(), f.dial(f.Controllers[0])
+	waitForPort := func(version uint64, port string, timeout time.Duration) bool {
+		return mustCall(f, service.WaitForVersion, &holdfastv1.WaitForVersionRequest{
+			Version: version, TimeoutMs: uint32(timeout.Milliseconds()), OnlyResources: true, Resources: []*holdfastv1.ResourceReference{{Kind: "port", Id: port}},
+		}).Reached
+	}
+	getState := func(port string) string {
+		return mustCall(f, service.WaitForPort, &holdfastv1.WaitForPortRequest{Id: port, TimeoutMs: 100}).State
+	}
+	// requireOtherTenantIsServed changes a port of the tenant acme.
+	requireOtherTenantIsServed := func(index int) {
+		port := putPort(index)
+		port.GetPut().GetPort().Hypervisor = "hv-0"
+		require.True(t, waitForPort(f.apply(port), fmt.Sprint("port-", index), largeViewDuration/10))
+	}
+	require.True(t, waitForPort(version, "port-0", testTimeout))
+	smallCount := target.GetState().FlowCount
+
+	newPort := fmt.Sprint("large-", largePortCount)
+	version = f.apply(putLargePort(largePortCount, "hv-0"))
+	requireOtherTenantIsServed(1)
+	require.Equal(t, "pending", getState(newPort))
+	require.Contains(t, mustCall(f, service.WaitForVersion, &holdfastv1.WaitForVersionRequest{Version: version, TimeoutMs: 100}).LaggingHypervisors, "hv-0")
+	require.Contains(t, mustCall(f, service.WaitForVersion, &holdfastv1.WaitForVersionRequest{
+		Version: version, TimeoutMs: 100, Resources: []*holdfastv1.ResourceReference{{Kind: "port", Id: newPort}},
+	}).LaggingHypervisors, "hv-0")
+
+	// The slices continue in the next epoch.
+	name := mustCall(f, service.ListAgents, &holdfastv1.ListAgentsRequest{}).Agents[0].Master
+	masterIndex := slices.IndexFunc(f.Controllers, func(controller *cluster.Controller) bool { return controller.Name == name })
+	f.Controllers[masterIndex].Kill()
+	service = f.dial(f.Controllers[(masterIndex+1)%len(f.Controllers)])
+	time.Sleep(time.Second)
+	require.True(t, mustCall(f, service.WaitForPort, &holdfastv1.WaitForPortRequest{Id: newPort, TimeoutMs: 20_000}).IsActive())
+	state := target.GetState()
+	require.Greater(t, state.FlowCount, smallCount+2*largePortCount)
+	require.Equal(t, vswitch.State{Fence: state.Fence, FlowCount: state.FlowCount, Writes: vswitch.Difference{Adds: state.FlowCount}}, state, "each flow is written once")
+
+	f.apply(intenttest.Delete(intent.KindPort, newPort))
+	requireOtherTenantIsServed(2)
+	require.Greater(t, target.GetState().FlowCount, smallCount+largePortCount)
+	f.waitUntil(func() error {
+		if count := target.GetState().FlowCount; count > smallCount+100 {
+			return fmt.Errorf("the switch has %d flows", count)
+		}
+		return nil
+	})
+}
