@@ -28,10 +28,17 @@ const (
 	OptionGateways PipelineOptions = 1 << 24
 	// OptionPublicAddressesOmitted replaces the flows of a provider network's remote floating IPs and foreign ports. It requires OptionPeerOwnersCarried.
 	OptionPublicAddressesOmitted PipelineOptions = 1 << 48
+	// OptionCopiesCommitted commits a copy of a connection's first packet, instead of recirculating the packet.
+	OptionCopiesCommitted PipelineOptions = 1 << 56
+	// OptionShortPath finds the owner and the tenant of a remote address in one lookup.
+	OptionShortPath PipelineOptions = 1 << 57
+	// OptionMarksConjoined compares the owners of a connection by one conjunction.
+	OptionMarksConjoined PipelineOptions = 1 << 58
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
 const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOversizedReported | OptionOwnAnnouncementsMetered | OptionInterfacesMarked |
+	OptionCopiesCommitted | OptionShortPath | OptionMarksConjoined |
 	OptionPriorityTagsRemoved |
 	OptionPublicAddressesOmitted |
 	OptionOtherDHCPForwarded |

@@ -62,14 +62,36 @@ func (a Track) appendWire(buffer []byte) []byte { return appendConntrack(buffer,
 // TrackCopy is Track for a copy of the packet (NXAST_CLONE). The packet itself continues with the next action.
 type TrackCopy Track
 
-var codeClone = declareAction(niciraAction+42, func(e *encodedAction) Action { return TrackCopy{decodeHeader(e[28:]), Table(e[34])} })
+var codeClone = declareAction(niciraAction+42, func(e *encodedAction) Action {
+	zone := decodeHeader(e[28:])
+	if table := Table(e[34]); table != noRecirculation {
+		return TrackCopy{zone, table}
+	}
+	return CommitCopy{zone, decodeHeader(e[56:])}
+})
+
+// appendClone appends an NXAST_CLONE of action.
+func appendClone(buffer []byte, action Action) []byte {
+	return AppendActions(append(codeClone.appendHeader(buffer), 0, 0, 0, 0, 0, 0), []Action{action})
+}
 
 func (a TrackCopy) appendText(text []byte) []byte {
 	return append(Track(a).appendText(append(text, "clone("...)), ')')
 }
 
-func (a TrackCopy) appendWire(buffer []byte) []byte {
-	return AppendActions(append(codeClone.appendHeader(buffer), 0, 0, 0, 0, 0, 0), []Action{Track(a)})
+func (a TrackCopy) appendWire(buffer []byte) []byte { return appendClone(buffer, Track(a)) }
+
+// CommitCopy is CommitMark for a copy of the packet, which ends there. The packet itself
+// continues with the next action, and keeps its conntrack fields.
+type CommitCopy struct{ Zone, Mark Field }
+
+func (a CommitCopy) appendText(text []byte) []byte {
+	text = fmt.Appendf(text, "clone(ct(commit,zone=%s,exec(", a.Zone.formatBits(0, zoneWidth))
+	return append(Move{a.Mark, FieldConntrackMark}.appendText(text), ")))"...)
+}
+
+func (a CommitCopy) appendWire(buffer []byte) []byte {
+	return appendClone(buffer, CommitMark{Zone: a.Zone, Mark: a.Mark, Table: noRecirculation})
 }
 
 // Commit stores the packet's connection in the conntrack zone given by the low

@@ -53,6 +53,7 @@ var features = []*feature{
 	&ownAnnouncementFeature,
 	&priorityTagFeature, &dhcpServerIPFeature,
 	&interfaceMarkFeature,
+	&commitCopyFeature, &shortPathFeature, &markConjunctionFeature,
 	&unfilteredTrackingFeature,
 	&gatewayFeature, &localGatewayFeature,
 	&peerOwnerFeature,

@@ -119,6 +119,7 @@ const (
 	shapeMarkedInput
 	shapeOutputCheck
 	shapeMarkedOutput
+	shapeLongPath
 	shapeUnfilteredCopy
 	shapeFloatingSource
 	shapeOnLinkOwnerless

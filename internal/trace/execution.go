@@ -78,6 +78,8 @@ func (e *execution) executeActions(actions []flow.Action) (next flow.Table, cont
 			e.connections.commitPacket(uint16(fields[action.Zone].Low), e.packet, fields[action.Mark].Low, fields[flow.FieldConntrackLabel], action.Force)
 			e.trackPacket(uint16(fields[action.Zone].Low))
 			return action.Table, true
+		case flow.CommitCopy:
+			e.connections.commitPacket(uint16(fields[action.Zone].Low), e.packet, fields[action.Mark].Low, fields[flow.FieldConntrackLabel], false)
 		case flow.Track:
 			e.trackPacket(uint16(fields[action.Zone].Low))
 			return action.Table, true
