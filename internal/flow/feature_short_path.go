@@ -58,16 +58,14 @@ func newShortPathRules(direction, side Match, rules Table) []Rule {
 	if rules == TableIngressRules {
 		local, localOffset, remoteOffset = FieldConntrackDestinationIP, 0, ownerWidth
 	}
+	// The remote address comes last, because TableReplace needs it in RegisterNeighborIP.
 	lookup := []Action{
 		Push{RegisterNetwork}, Push{FieldEthDestination},
 		SetField{RegisterLookup, lookupLocal}, Move{local, RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableNeighbors},
 		MoveBits{RegisterOwner, RegisterMark, localOffset, ownerWidth},
 		SetField{RegisterLookup, lookupTenant}, Move{getRemoteField(rules), RegisterNeighborIP}, SetField{RegisterOwner, 0}, Resubmit{TableDomainRouter},
 		MoveBits{RegisterOwner, RegisterMark, remoteOffset, ownerWidth},
-		Pop{FieldEthDestination}, Pop{RegisterNetwork}, SetField{RegisterGroupIndex, 0},
-	}
-	if rules == TableIngressRules {
-		lookup = append(lookup, Move{FieldConntrackDestinationIP, RegisterNeighborIP}) // As newKeptOwnerRule expects.
+		Pop{FieldEthDestination}, Pop{RegisterNetwork}, SetField{RegisterGroupIndex, 0}, Resubmit{TableOwnerCheck},
 	}
 	enterRules := []Action{SetField{RegisterLookup, lookupNone}, SetField{registerRuleContext, 0}, Resubmit{rules}}
 	outside := Rule{TableDirection, priorityGuard + 3, []Match{direction, matchIPv4, side, matchTenantKnown, matchOutsideMAC}, slices.Concat([]Action{markOutside}, enterRules)}
@@ -76,7 +74,7 @@ func newShortPathRules(direction, side Match, rules Table) []Rule {
 		outside.Matches, outside.Actions = []Match{direction, matchIPv4, side, matchExact(RegisterLookup, lookupTenantOutside)}, slices.Concat(lookUpExit, enterRules)
 	}
 	return []Rule{
-		{TableOwners, priorityNormal + 4, []Match{excludeRelated(direction), matchIPv4, side}, append(lookup, Resubmit{TableOwnerCheck})},
+		{TableOwners, priorityNormal + 4, []Match{excludeRelated(direction), matchIPv4, side}, lookup},
 		{TableDirection, priorityGuard + 2, []Match{direction, matchIPv4, side, matchTenantKnown}, enterRules},
 		outside,
 	}

@@ -21,9 +21,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 )
 
-// computeGoldenView returns the view of hv-0 for testdata/intent.yaml.
-func computeGoldenView(t *testing.T, featureVersion uint32) []entry.Record {
-	content, err := intentfile.Read([]string{"testdata/intent.yaml"}, nil)
+// computeGoldenView returns the view of hv-0 for testdata/intent.yaml and extraFiles.
+func computeGoldenView(t *testing.T, featureVersion uint32, extraFiles ...string) []entry.Record {
+	content, err := intentfile.Read(append([]string{"testdata/intent.yaml"}, extraFiles...), nil)
 	require.NoError(t, err)
 	request := intenttest.NewRequest()
 	for _, item := range content.Items {

@@ -55,6 +55,8 @@ func runScenarios(t *testing.T, hypervisors []*ovsHypervisor) {
 	run(intent.FeatureVersion1, scenarios)
 	run(intent.FeatureVersion2, scenarios)
 	run(intent.FeatureVersion2, isolationScenarios)
+	run(intent.FeatureVersion5, scenarios)
+	run(intent.FeatureVersion5, isolationScenarios)
 }
 
 func TestPackets(t *testing.T) { runScenarios(t, nil) }
@@ -70,23 +72,30 @@ func testPortSecurity(f *fabric) {
 		query.SourceIP = ip
 		f.requireConnected(source, peer, query)
 	}
+	requireRejected := func(packet trace.Packet) {
+		table := flow.TablePortSecurity
+		if packet.EthType == flow.EthTypeARP && !packet.HasVLAN && f.featureVersion >= intent.FeatureVersion4 {
+			table = flow.TableAgent // It may be for the DHCP server.
+		}
+		f.requireDropped(source, packet, source, table)
+	}
 	for _, packet := range []trace.Packet{query, request} {
 		for _, modify := range []func(*trace.Packet){
 			func(p *trace.Packet) { p.SourceMAC = peer.getMAC() },
 			func(p *trace.Packet) { p.SourceIP = peer.ips[0] },
 			func(p *trace.Packet) { p.SourceIP = 0 },
-			func(p *trace.Packet) { p.HasVLAN = true },
+			func(p *trace.Packet) { p.HasVLAN, p.VLANID = true, 5 },
 			func(p *trace.Packet) { p.EthType = 0x86dd },
 		} {
 			modified := packet
 			modify(&modified)
-			f.requireDropped(source, modified, source, flow.TablePortSecurity)
+			requireRejected(modified)
 		}
 	}
 	wrongSender, reply := request, request
 	wrongSender.ARPSenderMAC, reply.ARPOperation = peer.getMAC(), flow.ARPReply
-	f.requireDropped(source, wrongSender, source, flow.TablePortSecurity)
-	f.requireDropped(source, reply, source, flow.TablePortSecurity)
+	requireRejected(wrongSender)
+	requireRejected(reply)
 	f.requireDropped(newPort(0, 3, 1, "10.0.1.10"), query, source, flow.TableClassify)
 }
 
@@ -226,6 +235,10 @@ func testConnectedRoutes(f *fabric) {
 	client := newPort(0, 1, 1, "10.0.1.10", clients)
 	local, remote := newPort(0, 2, 2, "10.0.2.10", servers), newPort(1, 1, 2, "10.0.2.11", servers)
 	f.installTopology(newTopology(client, local, remote))
+	expiredTable := flow.TableRoutes
+	if f.featureVersion >= intent.FeatureVersion3 {
+		expiredTable = flow.TableAgent // These ports have no flow that passes a packet to the agent.
+	}
 	for _, server := range []*port{local, remote} {
 		packet := newPacket(client, server, udp, 53)
 		packet.TTL = 2
@@ -233,7 +246,7 @@ func testConnectedRoutes(f *fabric) {
 		expected.SourceMAC, expected.DestinationMAC, expected.TTL = getMAC(gateways[2]), server.getMAC(), 1
 		require.Equal(f, expected, f.requireConnected(client, server, packet))
 		for packet.TTL = range uint8(2) {
-			f.requireDropped(client, packet, client, flow.TableRoutes)
+			f.requireDropped(client, packet, client, expiredTable)
 		}
 	}
 	f.requireDropped(client, newRoutedPacket(client, parseIP("10.0.3.1")), client, flow.TableRoutes)

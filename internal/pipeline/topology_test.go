@@ -79,8 +79,13 @@ func (t *topology) getRecords(hypervisor int) []entry.Record {
 		}
 	}
 	hasIsolation := t.featureVersion >= intent.FeatureVersion2
+	hasOptions := t.featureVersion >= intent.FeatureVersion5
+	if hasOptions {
+		// No agent marks the interfaces of these switches.
+		add(entry.PartitionLocalPorts, 1, entry.Version5Options&^entry.OptionInterfacesMarked)
+	}
 	if hasIsolation {
-		add(entry.PartitionLocalPorts, 1, entry.Host{TunnelIP: getTunnelIP(hypervisor)})
+		add(entry.PartitionLocalPorts, 1, entry.Host{TunnelIP: getTunnelIP(hypervisor), HasServices: hasOptions, HasVersion4Flows: hasOptions})
 		for peer := range hypervisorCount {
 			add(entry.PartitionTunnelPeers, 1, entry.TunnelPeers{Prefix: entry.Prefix{IP: getTunnelIP(peer), Length: 32}})
 		}

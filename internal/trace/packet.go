@@ -31,6 +31,9 @@ const (
 
 var icmpTypes = [...]uint64{EchoRequest: flow.ICMPEchoRequest, EchoReply: flow.ICMPEchoReply, ICMPError: flow.ICMPUnreachable}
 
+// icmpCodes makes an ICMPError a "port unreachable".
+var icmpCodes = [len(icmpTypes)]uint64{ICMPError: 3}
+
 // Packet is the headers of an Ethernet frame.
 type Packet struct {
 	SourceMAC, DestinationMAC entry.MAC
@@ -121,7 +124,7 @@ func (p Packet) parseFields() flow.Values {
 		fields[flow.FieldDestinationIP].Low = uint64(p.DestinationIP)
 		fields[flow.FieldTTL].Low = uint64(p.TTL)
 		fields[flow.FieldProtocol].Low = uint64(p.Protocol)
-		fields[flow.FieldICMPType].Low = icmpTypes[p.ICMP]
+		fields[flow.FieldICMPType].Low, fields[flow.FieldICMPCode].Low = icmpTypes[p.ICMP], icmpCodes[p.ICMP]
 		fields[flow.FieldUDPSource].Low = uint64(p.SourcePort)
 		fields[flow.FieldUDPDestination].Low = uint64(p.DestinationPort)
 		fields[flow.FieldTCPDestination].Low = uint64(p.DestinationPort)

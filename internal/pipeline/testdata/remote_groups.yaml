@@ -1,0 +1,18 @@
+# Additions to intent.yaml, with rules whose outcome depends on the tenant and the routing domain of the remote address.
+- network: {id: isolated, tenant: red, cidrs: [10.7.0.0/24]}
+- security_group: {id: peers, tenant: red}
+- security_rule: {id: from-peers, security_group: peers, direction: ingress, remote_group: peers}
+- security_rule: {id: to-peers, security_group: peers, direction: egress, remote_group: peers}
+- port: {id: peer-0, network: web, mac: "02:00:00:00:01:1e", ips: [10.0.1.30], hypervisor: hv-0, security_groups: [peers], allowed_address_pairs: [{cidr: 10.0.2.20/32}]}
+- port: {id: peer-1, network: database, mac: "02:00:00:00:02:28", ips: [10.0.2.40], hypervisor: hv-0, security_groups: [peers]}
+- port: {id: peer-2, network: web, mac: "02:00:00:00:01:28", ips: [10.0.1.40], hypervisor: hv-2, security_groups: [peers]}
+- port: {id: peer-isolated, network: isolated, mac: "02:00:00:00:07:0a", ips: [10.7.0.10], hypervisor: hv-2, security_groups: [peers]}
+- floating_ip: {id: peer-0, network: public, ip: 203.0.113.51, port: peer-0, port_ip: 10.0.1.30}
+- network: {id: overlapping, tenant: cloud, cidrs: [10.9.0.0/24]}
+- security_group: {id: operators, tenant: cloud}
+- security_rule: {id: from-operators, security_group: operators, direction: ingress, remote_group: operators}
+- security_rule: {id: to-operators, security_group: operators, direction: egress, remote_group: operators}
+- port: {id: operator-0, network: common, mac: "02:00:00:00:05:14", ips: [10.9.0.20], hypervisor: hv-0, security_groups: [operators]}
+- port: {id: operator-1, network: overlapping, mac: "02:00:00:00:06:0a", ips: [10.9.0.10], hypervisor: hv-2, security_groups: [operators]}
+- port: {id: operator-2, network: common, mac: "02:00:00:00:05:1e", ips: [10.9.0.30], hypervisor: hv-2, security_groups: [operators]}
+- port: {id: public-client, network: public, tenant: red, mac: "02:00:00:00:04:14", ips: [203.0.113.20], hypervisor: hv-0, security_groups: [clients]}
