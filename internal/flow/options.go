@@ -44,10 +44,13 @@ func newRevision(selected []*feature) *Revision {
 	for _, declared := range selected {
 		for kind, successors := range declared.successors {
 			if earlier, isTaken := r.successors[kind]; isTaken {
-				if !slices.Contains(earlier, kind) || !slices.Contains(successors, kind) {
-					panic("two features declare the successors of one shape, and one of them replaces it")
+				// One occurrence of kind stands for the flow that the other feature adds to.
+				successors = slices.Concat(earlier, successors)
+				index := slices.Index(successors, kind)
+				if index < 0 {
+					panic("two features replace the flows of one shape")
 				}
-				successors = slices.Compact(slices.Sorted(slices.Values(slices.Concat(earlier, successors))))
+				successors = slices.Delete(successors, index, index+1)
 			}
 			r.successors[kind], r.isAffected[kind] = successors, true
 		}
