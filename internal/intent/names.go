@@ -148,3 +148,17 @@ func ReadStoredChange(data []byte) (change Change, rest []byte) {
 	}
 	return change, d.remaining
 }
+
+// AppendNameChange is AppendStored with all that Names.Advance needs.
+func (c Change) AppendNameChange(buffer []byte) []byte {
+	return c.AppendStored(append(binary.AppendUvarint(buffer, uint64(len(c.tenantName))), c.tenantName...))
+}
+
+// ReadNameChange is ReadStoredChange for data from AppendNameChange.
+func ReadNameChange(data []byte) (change Change, rest []byte) {
+	d := decoder{remaining: data}
+	tenantName := string(d.readBytes())
+	change, rest = ReadStoredChange(d.remaining)
+	change.tenantName = tenantName
+	return change, rest
+}

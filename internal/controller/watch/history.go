@@ -22,16 +22,16 @@ type storedSegment struct {
 	// data is nil once exported is set. It has the version, the number of changes and the changes of each transaction.
 	data     []byte
 	exported *segment
-	// nameChanges has the part of each transaction that intent.Names must follow, if there is one.
-	nameChanges []queuedEntry
+	// nameChanges has, in the layout of data, the part of each transaction that intent.Names must follow, if there is one.
+	// Decoded, those of an import would be half of the objects that a garbage collection marks.
+	nameChanges []byte
 	// byteCount is at least the estimated size of exported, so that a reader rarely causes a compaction.
 	byteCount int
 }
 
 func (s *storedSegment) addTransaction(entry queuedEntry) {
-	start, visibleCount := len(s.data), uint32(0)
-	s.data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(s.data, entry.version), 0)
-	var nameChanges []intent.Change
+	start, nameStart, visibleCount, nameCount := len(s.data), len(s.nameChanges), uint32(0), uint32(0)
+	s.data = appendTransactionHeader(s.data, entry.version)
 	for _, change := range entry.changes {
 		if !change.IsVisible() {
 			continue
@@ -41,7 +41,11 @@ func (s *storedSegment) addTransaction(entry queuedEntry) {
 		const recordBytes, expansionFactor = 160, 2
 		s.byteCount += recordBytes + expansionFactor*(len(s.data)-changeStart)
 		if change.AffectsNames() {
-			nameChanges = append(nameChanges, change)
+			if nameCount++; nameCount == 1 {
+				s.nameChanges = appendTransactionHeader(s.nameChanges, entry.version)
+			}
+			s.nameChanges = change.AppendNameChange(s.nameChanges)
+			binary.BigEndian.PutUint32(s.nameChanges[nameStart+8:], nameCount)
 		}
 	}
 	if visibleCount == 0 {
@@ -50,32 +54,43 @@ func (s *storedSegment) addTransaction(entry queuedEntry) {
 	}
 	binary.BigEndian.PutUint32(s.data[start+8:], visibleCount)
 	s.lastVersion = entry.version
-	if nameChanges != nil {
-		s.nameChanges = append(s.nameChanges, queuedEntry{version: entry.version, changes: nameChanges})
+}
+
+// appendTransactionHeader leaves the number of changes at 0.
+func appendTransactionHeader(buffer []byte, version uint64) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, version), 0)
+}
+
+// readTransaction decodes the changes at the start of data with readChange, into the memory of buffer.
+func readTransaction(data []byte, buffer []intent.Change, readChange func([]byte) (intent.Change, []byte)) (changes []intent.Change, rest []byte) {
+	count := int(binary.BigEndian.Uint32(data[8:]))
+	changes, rest = slices.Grow(buffer[:0], count)[:count], data[12:]
+	for index := range changes {
+		changes[index], rest = readChange(rest)
 	}
+	return changes, rest
 }
 
 func (s *storedSegment) advanceNames(names *intent.Names) {
-	for _, entry := range s.nameChanges {
-		names.Advance(entry.changes)
+	var changes []intent.Change
+	for data := s.nameChanges; len(data) > 0; {
+		changes, data = readTransaction(data, changes, intent.ReadNameChange)
+		names.Advance(changes)
 	}
 }
 
 // export advances names, which are those before s.
 func (s *storedSegment) export(names *intent.Names) {
 	var builder segmentBuilder
-	var changes []intent.Change
-	for data, nameChanges := s.data, s.nameChanges; len(data) > 0; {
-		version, count := binary.BigEndian.Uint64(data), int(binary.BigEndian.Uint32(data[8:]))
-		data, changes = data[12:], slices.Grow(changes[:0], count)[:count]
-		for index := range changes {
-			changes[index], data = intent.ReadStoredChange(data)
+	var changes, nameChanges []intent.Change
+	for data, nameData := s.data, s.nameChanges; len(data) > 0; {
+		version := binary.BigEndian.Uint64(data)
+		changes, data = readTransaction(data, changes, intent.ReadStoredChange)
+		nameChanges = nameChanges[:0]
+		if len(nameData) > 0 && binary.BigEndian.Uint64(nameData) == version {
+			nameChanges, nameData = readTransaction(nameData, nameChanges, intent.ReadNameChange)
 		}
-		var named queuedEntry
-		if len(nameChanges) > 0 && nameChanges[0].version == version {
-			named, nameChanges = nameChanges[0], nameChanges[1:]
-		}
-		builder.addTransaction(version, changes, names, named.changes)
+		builder.addTransaction(version, changes, names, nameChanges)
 	}
 	s.data, s.exported = nil, builder.takeSegment()
 }
