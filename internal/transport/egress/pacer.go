@@ -8,13 +8,16 @@ import (
 const (
 	// RoundInterval is the time between two rounds of deltas while the budget is spent.
 	RoundInterval = time.Millisecond
-	// peakBurstTime lets two changes to all sessions leave at once unless the link is congested.
-	peakBurstTime = 2 * minQueueTime
-	// A replica whose batches of the log take more than slowBatchDuration is short of CPU time. It then sends one
-	// packet per session in cpuBatchCount batches, but at least one in half of MaxQueueTime, and minCPURate in all.
+	// peakBurstTime lets six changes to all sessions leave at once unless the link is congested.
+	// A load of three quarters of the peak rate would empty a bucket of two about 1% of the time.
+	peakBurstTime = 6 * minQueueTime
+	// A replica whose batches of the log take more than slowBatchDuration, for minSlowDuration, is short of CPU time.
+	// It then sends one packet per session in cpuBatchCount batches, but at least one in half of MaxQueueTime, and minCPURate in all.
 	slowBatchDuration = 1400 * time.Microsecond
 	cpuBatchCount     = 10
 	minCPURate        = 20_000
+	// minSlowDuration exceeds a garbage collection or a takeover. A lower rate would only prolong their backlog.
+	minSlowDuration = 250 * time.Millisecond
 	// maxDebtTime bounds the debt of a delta that has more packets than the budget.
 	maxDebtTime = 14 * time.Millisecond
 )
@@ -25,7 +28,8 @@ const (
 type Pacer struct {
 	// tokens is negative after a delta of more packets than were left.
 	packetRate, tokens float64
-	lastRefill         time.Time
+	// lastFastBatch is the last Refill at which the batches were not slow.
+	lastRefill, lastFastBatch time.Time
 	// batchDuration is the mean of the arguments of RecordBatch.
 	batchDuration atomic.Int64
 }
@@ -47,7 +51,9 @@ func (p *Pacer) GetCPUPressure() float64 {
 func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) {
 	p.packetRate = linkRate
 	burst := peakBurstTime.Seconds() * linkRate
-	if batchDuration := time.Duration(p.batchDuration.Load()); batchDuration > slowBatchDuration {
+	if batchDuration := time.Duration(p.batchDuration.Load()); batchDuration <= slowBatchDuration {
+		p.lastFastBatch = now
+	} else if now.Sub(p.lastFastBatch) > minSlowDuration {
 		p.packetRate = min(linkRate, max(minCPURate, float64(sessionCount)/min(cpuBatchCount*batchDuration, MaxQueueTime/2).Seconds()))
 	}
 	if linkRate < getPeakRate(sessionCount) {

@@ -50,3 +50,15 @@ func TestPacerLowersTheRateOnlyWhileBatchesStaySlow(t *testing.T) {
 		require.InEpsilon(t, testSessionCount/step.interval.Seconds(), p.GetRate(), 0.01, "%+v", step)
 	}
 }
+
+func TestPacerKeepsTheRateThroughAShortBacklog(t *testing.T) {
+	p, start, peakRate := &Pacer{}, time.Now(), getPeakRate(testSessionCount)
+	p.Refill(start, peakRate, testSessionCount)
+	for range 100 {
+		p.RecordBatch(8 * time.Millisecond)
+	}
+	p.Refill(start.Add(minSlowDuration), peakRate, testSessionCount)
+	require.InEpsilon(t, peakRate, p.GetRate(), 0.01)
+	p.Refill(start.Add(minSlowDuration+RoundInterval), peakRate, testSessionCount)
+	require.Less(t, p.GetRate(), peakRate/2)
+}
