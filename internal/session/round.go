@@ -11,7 +11,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 	"github.com/nalora-cloud/holdfast/internal/view"
-	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // round is the output of one writer: first control frames, tail loss probes and heartbeats, then the changes with the earliest deadlines.
@@ -23,6 +22,8 @@ type round struct {
 	chunks      []entry.Chunk
 	packetCount int
 	batch       datagram.Batch
+	// isActive means that the writer counts in sender.activeWriterCount.
+	isActive bool
 }
 
 // repairClass selects a datagram.RepairPolicy.
@@ -49,9 +50,16 @@ func (r *round) prepare() bool {
 	srv.mutex.LockWithPriority()
 	now := time.Now()
 	r.finishOutputs(now)
+	if r.isActive {
+		r.activeWriterCount, r.isActive = r.activeWriterCount-1, false
+	}
 	srv.recordSentVersion(now)
 	linkRate, isRedundant := srv.packetLimiter.AddSent(now, r.packetCount)
 	r.frames, r.packetCount = r.frames[:0], 0
+	if !r.needsWriter() {
+		srv.mutex.Unlock()
+		return false
+	}
 	r.pacer.Refill(now, linkRate, len(srv.sessions))
 	r.policies[repairAsLink] = datagram.NewRepairPolicy(isRedundant, srv.GetSendDelay(), len(srv.sessions))
 	r.policies[repairAsLossyPath] = datagram.NewRepairPolicy(srv.packetLimiter.HasRoomForRedundancy(), srv.GetSendDelay(), len(srv.sessions))
@@ -71,13 +79,15 @@ func (r *round) prepare() bool {
 	}
 	r.continueScan(now, status)
 	r.appendChanges(now, status)
+	if r.isActive = len(r.outputs) > 0 || r.unscannedCount > 0; r.isActive {
+		r.activeWriterCount++
+	}
 	r.scheduleNextRound(now)
-	continues := len(r.outputs) > 0 || r.unscannedCount > 0
 	srv.mutex.Unlock()
 	if startsScan {
 		srv.observeLink(now)
 	}
-	return continues
+	return r.isActive
 }
 
 func (r *round) hasRoom() bool { return r.packetCount < maxRoundSize }
@@ -156,7 +166,7 @@ func (r *round) scheduleNextRound(now time.Time) {
 	hasChanges := r.changes.getNext(now) != nil
 	r.isThrottled = hasChanges && !r.pacer.HasBudget()
 	if !r.urgent.isEmpty() || hasChanges && !r.isThrottled && r.changes.connectionCount >= maxRoundSize/2 {
-		wait.Signal(r.signal)
+		r.wakeWriter()
 	}
 	wakeTime := r.nextScan
 	for class, policy := range r.policies {

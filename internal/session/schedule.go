@@ -8,8 +8,6 @@ import (
 	"unsafe"
 
 	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
-
-	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 // job is the part of one change that no job with an earlier deadline covers. Any output to a
@@ -177,7 +175,7 @@ func (c *connection) scheduleUrgently() {
 	if sender := c.server.sender; !c.isUrgent {
 		c.isUrgent = true
 		sender.urgent.push(c, time.Time{})
-		wait.Signal(sender.signal)
+		sender.wakeWriter()
 	}
 }
 
@@ -192,7 +190,9 @@ type timedConnection struct {
 	time       time.Time
 }
 
-func (q *timedQueue) isEmpty() bool { return q.firstIndex == len(q.items) }
+func (q *timedQueue) getLength() int { return len(q.items) - q.firstIndex }
+
+func (q *timedQueue) isEmpty() bool { return q.getLength() == 0 }
 
 func (q *timedQueue) push(c *connection, at time.Time) {
 	if len(q.items) == cap(q.items) && q.firstIndex > len(q.items)/2 {

@@ -18,6 +18,9 @@ const (
 	// A packet costs up to 15 µs in the kernel, so a new change waits half a millisecond at most for a writer.
 	maxRoundSize   = 32
 	maxWriterCount = 4
+	// Writers compete with the apply loop for the lock, so each one beyond minWriterCount needs backlogPerWriter queued connections.
+	minWriterCount   = 2
+	backlogPerWriter = 512
 	// maxScanStep is the number of connections that one round scans.
 	maxScanStep = 256
 )
@@ -45,6 +48,8 @@ type sender struct {
 	unsentAge time.Duration
 	pacer     egress.Pacer
 	tenants   egress.TenantTable
+	// activeWriterCount counts the writers that have a round.
+	activeWriterCount int
 	// isThrottled means that changes wait for the budget, and that timer is set. New ones then wake no writer.
 	isThrottled bool
 	// wakeTime is that of timer.
@@ -91,8 +96,21 @@ func (s *sender) runWriter(ctx context.Context) {
 // wakeForChanges requires Server.mutex.
 func (s *sender) wakeForChanges() {
 	if !s.isThrottled {
+		s.wakeWriter()
+	}
+}
+
+// wakeWriter does nothing while enough writers are active, since each looks for work after its round. It requires Server.mutex.
+func (s *sender) wakeWriter() {
+	if s.needsWriter() {
 		wait.Signal(s.signal)
 	}
+}
+
+// needsWriter reports whether the backlog justifies one more writer. A control frame takes a system call of its own. It requires Server.mutex.
+func (s *sender) needsWriter() bool {
+	const controlFrameCost = 8
+	return s.activeWriterCount < minWriterCount+(s.changes.connectionCount+controlFrameCost*s.urgent.getLength())/backlogPerWriter
 }
 
 // wakeAt makes a writer start a round at wakeTime or sooner. It requires Server.mutex.
