@@ -2,7 +2,6 @@ package session
 
 import (
 	"bytes"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -113,10 +112,10 @@ func TestWelcomeStatesTheHypervisorCount(t *testing.T) {
 		return welcome.HypervisorCount
 	}
 	require.Zero(t, getHypervisorCount())
-	server.Reset(1, slices.Values([]*view.Update{{AddedRoots: []view.Root{
+	server.Publish(Publication{Version: 1, Update: &view.Update{AddedRoots: []view.Root{
 		{Hypervisor: "hv-1", Partition: entry.NewPartitionID(entry.PartitionLocalPorts, 1)},
 		{Hypervisor: "hv-2", Partition: entry.NewPartitionID(entry.PartitionLocalPorts, 2)},
-	}}}))
+	}}})
 	require.EqualValues(t, 2, getHypervisorCount())
 }
 

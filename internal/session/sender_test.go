@@ -3,7 +3,6 @@ package session
 import (
 	"fmt"
 	"net/netip"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -57,7 +56,7 @@ func newSenderFixture(t *testing.T) *senderFixture {
 			state.AddedDependencies = append(state.AddedDependencies, view.Dependency{Parent: root, Child: entry.NewPartitionID(entry.PartitionNetwork, number)})
 		}
 	}
-	f.server.Reset(f.version, slices.Values([]*view.Update{state}))
+	f.server.Publish(Publication{Version: f.version, Update: state})
 	for index := range fixtureSessionCount {
 		f.addSession(index)
 	}

@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"iter"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -257,7 +256,7 @@ func (srv *Server) RecordBatch(duration time.Duration) { srv.sender.pacer.Record
 
 // Reset replaces the views by those of state, from view.DeriveState, at version.
 // It ends all sessions, because the skipped log entries may have superseded them.
-func (srv *Server) Reset(version uint64, state iter.Seq[*view.Update]) {
+func (srv *Server) Reset(version uint64, state *view.State) {
 	clusterID := srv.config.GetClusterID()
 	store := view.NewStore(entry.NewSeed(clusterID), version, state)
 	srv.mutex.Lock()

@@ -37,7 +37,8 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			generator, state := intenttest.NewGeneratorAt(seed, intent.FeatureVersion1), intent.NewStateAt(intent.FeatureVersion1)
-			incremental := view.NewStore(1, 0, nil)
+			// previousWhole was built from the previous state, and shows that its counts and parents support the next update.
+			incremental, previousWhole := view.NewStore(1, 0, nil), view.NewStore(1, 0, nil)
 			var update view.Update
 			kinds := map[entry.Kind]bool{}
 			previousViews := map[string][]entry.Record{}
@@ -61,14 +62,18 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 					view.DeriveUpdate(intenttest.Apply(state, generator.GenerateRequest()).Changes, &update)
 				}
 				incremental.Apply(state.GetVersion(), &update)
+				previousWhole.Apply(state.GetVersion(), &update)
 				snapshot := state.Snapshot()
 				whole := view.NewStore(1, state.GetVersion(), view.DeriveState(snapshot))
 				affected, known := incremental.GetAffectedHypervisors(state.GetVersion())
 				require.True(t, known)
+				affectedInWhole, _ := previousWhole.GetAffectedHypervisors(state.GetVersion())
+				require.ElementsMatch(t, affected, affectedInWhole)
 				for _, hypervisor := range intenttest.ListHypervisors() {
 					expected := view.Compute(snapshot, hypervisor)
 					requireComputedView(t, expected, incremental.GetRecords(hypervisor))
 					requireComputedView(t, expected, whole.GetRecords(hypervisor))
+					requireComputedView(t, expected, previousWhole.GetRecords(hypervisor))
 					if !slices.Equal(previousViews[hypervisor], expected) {
 						require.Contains(t, affected, hypervisor)
 					}
@@ -77,6 +82,7 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 						kinds[record.Kind()] = true
 					}
 				}
+				previousWhole = whole
 			}
 			for kind := range kinds {
 				allKinds.Store(kind, true)

@@ -1,5 +1,19 @@
 package view
 
+import "github.com/nalora-cloud/holdfast/internal/entry"
+
+// NewStoreFromUpdates returns a store at version with the effect of updates, and without a history.
+func NewStoreFromUpdates(seed entry.Seed, version uint64, updates ...*Update) *Store {
+	store := NewStore(seed, version, nil)
+	emptyHistory := store.history
+	store.history = history{disabled: true}
+	for _, update := range updates {
+		store.Apply(version, update)
+	}
+	store.history = emptyHistory
+	return store
+}
+
 // DeriveConcurrently is what DeriveUpdate does for many changes.
 var DeriveConcurrently = deriveConcurrently
 

@@ -17,11 +17,9 @@ func TestOnlyAHistoryThatShouldHaveThePatchReportsAMiss(t *testing.T) {
 		}
 		return records
 	}
-	store := view.NewStore(1, 1, func(yield func(*view.Update) bool) {
-		yield(&view.Update{
-			Added:             append(newRecords(network, 1, 100), newRecords(root, 1, 2)...),
-			AddedDependencies: []view.Dependency{{Parent: root, Child: network}}, AddedRoots: []view.Root{{Hypervisor: "hv", Partition: root}},
-		})
+	store := view.NewStoreFromUpdates(1, 1, &view.Update{
+		Added:             append(newRecords(network, 1, 100), newRecords(root, 1, 2)...),
+		AddedDependencies: []view.Dependency{{Parent: root, Child: network}}, AddedRoots: []view.Root{{Hypervisor: "hv", Partition: root}},
 	})
 	store.Apply(2, nil)
 	held := store.GetRecords("hv")

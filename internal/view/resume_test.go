@@ -108,7 +108,7 @@ func (l *testLog) getVersion() int { return len(l.updates) }
 
 // newStore returns the store of a controller that has restarted at version, and so has no history.
 func (l *testLog) newStore(version int) *view.Store {
-	return view.NewStore(entry.NewSeed(testCluster), uint64(version), slices.Values(l.updates[:version]))
+	return view.NewStoreFromUpdates(entry.NewSeed(testCluster), uint64(version), l.updates[:version]...)
 }
 
 func (l *testLog) advanceStore(store *view.Store, version int) {

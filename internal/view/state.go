@@ -2,9 +2,7 @@ package view
 
 import (
 	"iter"
-	"maps"
 	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -12,124 +10,133 @@ import (
 )
 
 const (
-	// bucketWidth is the size of a bucket's range of partition IDs.
-	bucketWidth    = 1 << 12
-	maxBlockLength = 1024
+	// A bucket has the partitions of bucketNumberCount resource numbers of one shard, so that its tables fit the CPU cache.
+	bucketNumberCount = 256
+	kindCount         = 16
+	bucketLength      = bucketNumberCount * kindCount
+	maxBlockLength    = 1024
 )
 
-// buckets groups items by partition ID / bucketWidth. A bucket is a list of blocks, so that it grows without copying.
-type buckets[T any] map[entry.PartitionID]*[][]T
-
-func (b buckets[T]) add(id entry.PartitionID, item T) {
-	blocks := b[id/bucketWidth]
-	if blocks == nil {
-		blocks = &[][]T{make([]T, 0, 16)}
-		b[id/bucketWidth] = blocks
-	}
-	last := &(*blocks)[len(*blocks)-1]
-	if len(*last) < cap(*last) {
-		*last = append(*last, item)
-	} else {
-		*blocks = append(*blocks, append(make([]T, 0, min(2*cap(*last), maxBlockLength)), item))
-	}
+// locatePartition returns the bucket of id, whose remainder by shardCount is getShard, and the position of id within it.
+func locatePartition(id entry.PartitionID) (bucketIndex, position int) {
+	numberInShard := int(id.Number() / shardCount)
+	return numberInShard/bucketNumberCount*shardCount + getShard(id), numberInShard%bucketNumberCount*kindCount + int(id.Kind())
 }
 
-// takeBlocks removes a bucket and appends its blocks to taken.
-func (b buckets[T]) takeBlocks(bucket entry.PartitionID, taken [][]T) [][]T {
-	if blocks := b[bucket]; blocks != nil {
-		delete(b, bucket)
-		return append(taken, *blocks...)
+// getPartitionID is the inverse of locatePartition.
+func getPartitionID(bucketIndex, position int) entry.PartitionID {
+	numberInShard := bucketIndex/shardCount*bucketNumberCount + position/kindCount
+	return entry.NewPartitionID(entry.PartitionKind(position%kindCount), uint32(numberInShard*shardCount+bucketIndex%shardCount))
+}
+
+// blockList is a list that grows without copying.
+type blockList[T any] struct {
+	fullBlocks [][]T
+	last       []T
+}
+
+func (l *blockList[T]) add(item T) {
+	if len(l.last) == cap(l.last) {
+		if l.last != nil {
+			l.fullBlocks = append(l.fullBlocks, l.last)
+		}
+		l.last = make([]T, 0, min(max(16, 2*cap(l.last)), maxBlockLength))
 	}
-	return taken
+	l.last = append(l.last, item)
+}
+
+func (l *blockList[T]) appendBlocks(blocks [][]T) [][]T {
+	return append(append(blocks, l.fullBlocks...), l.last)
+}
+
+// link is one end of a Dependency, with the partition at the other end.
+type link struct{ partition, other entry.PartitionID }
+
+// bucket is what some resources add to the partitions of one bucket.
+type bucket struct {
+	records           blockList[entry.Record]
+	children, parents blockList[link]
+	// positions has a bit for each partition that the lists name.
+	positions [bucketLength / 64]uint64
 }
 
 // derivedPart is what some resources add to the views.
 type derivedPart struct {
-	records buckets[entry.Record]
-	// dependencies are grouped by Child, because the parents of most are the few partitions of local ports.
-	dependencies buckets[Dependency]
-	roots        []Root
+	// An element of buckets is nil if they add nothing to it.
+	buckets []*bucket
+	roots   []Root
 }
 
-func derivePart(resources iter.Seq[intent.Resource], featureVersion uint32) derivedPart {
-	derived := derivedPart{records: buckets[entry.Record]{}, dependencies: buckets[Dependency]{}}
-	added := derivation{featureVersion: featureVersion}
+func (p *derivedPart) markPartition(id entry.PartitionID) *bucket {
+	index, position := locatePartition(id)
+	if index >= len(p.buckets) {
+		p.buckets = append(p.buckets, make([]*bucket, index+1-len(p.buckets))...)
+	}
+	if p.buckets[index] == nil {
+		p.buckets[index] = new(bucket)
+	}
+	p.buckets[index].positions[position/64] |= 1 << (position % 64)
+	return p.buckets[index]
+}
+
+func (p *derivedPart) addResources(resources iter.Seq[intent.Resource], featureVersion uint32) {
+	added := derivation{featureVersion: featureVersion, roots: p.roots}
 	for resource := range resources {
 		added.records, added.dependencies = added.records[:0], added.dependencies[:0]
 		added.addResource(resource)
 		for _, record := range added.records {
-			derived.records.add(record.Partition, record)
+			p.markPartition(record.Partition).records.add(record)
 		}
 		for _, dependency := range added.dependencies {
-			derived.dependencies.add(dependency.Child, dependency)
+			p.markPartition(dependency.Parent).children.add(link{dependency.Parent, dependency.Child})
+			p.markPartition(dependency.Child).parents.add(link{dependency.Child, dependency.Parent})
 		}
 	}
-	derived.roots = added.roots
-	return derived
+	p.roots = added.roots
 }
 
-// DeriveState returns updates that take an empty Store to snapshot. Each is
-// valid until the next. One update has all entries of a range of partitions, so
-// the Store fills each table once, at its final size and while it is in the cache.
-func DeriveState(snapshot *intent.Snapshot) iter.Seq[*Update] {
-	return func(yield func(*Update) bool) {
-		var scans []iter.Seq[intent.Resource]
-		for _, kind := range intent.ListKinds() {
-			scans = append(scans, snapshot.ScanResourceParts(kind, runtime.GOMAXPROCS(0))...)
-		}
-		parts := make([]derivedPart, len(scans))
-		var group sync.WaitGroup
-		for index, resources := range scans {
-			group.Go(func() { parts[index] = derivePart(resources, snapshot.GetFeatureVersion()) })
-		}
-		group.Wait()
-		var order []entry.PartitionID
-		var roots []Root
-		for _, derived := range parts {
-			order = slices.AppendSeq(slices.AppendSeq(order, maps.Keys(derived.records)), maps.Keys(derived.dependencies))
-			roots = append(roots, derived.roots...)
-		}
-		slices.Sort(order)
-		var sorted []entry.Record
-		for _, bucket := range slices.Compact(order) {
-			var records [][]entry.Record
-			var dependencies [][]Dependency
-			for _, derived := range parts {
-				records, dependencies = derived.records.takeBlocks(bucket, records), derived.dependencies.takeBlocks(bucket, dependencies)
+// State is the content of all views, for one call of NewStore.
+type State struct{ parts []derivedPart }
+
+// DeriveState derives the views of snapshot on all cores. The result does not refer to snapshot.
+func DeriveState(snapshot *intent.Snapshot) *State {
+	const scansPerPart = 4
+	state := &State{make([]derivedPart, runtime.GOMAXPROCS(0))}
+	scans := make(chan iter.Seq[intent.Resource])
+	var workers sync.WaitGroup
+	for index := range state.parts {
+		workers.Go(func() {
+			var part derivedPart
+			for resources := range scans {
+				part.addResources(resources, snapshot.GetFeatureVersion())
 			}
-			sorted = sortBucket(records, sorted[:0])
-			if !yield(&Update{Added: sorted}) {
+			state.parts[index] = part
+		})
+	}
+	for _, kind := range intent.ListKinds() {
+		for _, resources := range snapshot.ScanResourceParts(kind, scansPerPart*len(state.parts)) {
+			scans <- resources
+		}
+	}
+	close(scans)
+	workers.Wait()
+	return state
+}
+
+func (s *State) countBuckets() (count int) {
+	for _, part := range s.parts {
+		count = max(count, len(part.buckets))
+	}
+	return count
+}
+
+// scanBuckets iterates over each part's bucket at index.
+func (s *State) scanBuckets(index int) iter.Seq[*bucket] {
+	return func(yield func(*bucket) bool) {
+		for _, part := range s.parts {
+			if index < len(part.buckets) && part.buckets[index] != nil && !yield(part.buckets[index]) {
 				return
 			}
-			for _, block := range dependencies {
-				if !yield(&Update{AddedDependencies: block}) {
-					return
-				}
-			}
-		}
-		yield(&Update{AddedRoots: roots})
-	}
-}
-
-// sortBucket returns the records of one bucket in order of partition, in the memory of the empty buffer.
-func sortBucket(blocks [][]entry.Record, buffer []entry.Record) []entry.Record {
-	var offsets [bucketWidth]int
-	for _, block := range blocks {
-		for _, record := range block {
-			offsets[record.Partition%bucketWidth]++
 		}
 	}
-	total := 0
-	for index, count := range &offsets {
-		offsets[index], total = total, total+count
-	}
-	sorted := slices.Grow(buffer, total)[:total]
-	for _, block := range blocks {
-		for _, record := range block {
-			offset := &offsets[record.Partition%bucketWidth]
-			sorted[*offset] = record
-			*offset++
-		}
-	}
-	return sorted
 }

@@ -1,8 +1,6 @@
 package view
 
 import (
-	"iter"
-
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
 	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
@@ -50,8 +48,8 @@ type Store struct {
 	traversals [shardCount]traversal
 }
 
-// NewStore returns a store at version with the content of the updates in state, which may be nil.
-func NewStore(seed entry.Seed, version uint64, state iter.Seq[*Update]) *Store {
+// NewStore returns a store at version with the content of state, which it consumes and which may be nil.
+func NewStore(seed entry.Seed, version uint64, state *State) *Store {
 	store := &Store{
 		seed:        seed,
 		version:     version,
@@ -71,9 +69,7 @@ func NewStore(seed entry.Seed, version uint64, state iter.Seq[*Update]) *Store {
 		store.viewArenas[shard] = arena.New[uint32]()
 	}
 	if state != nil {
-		for update := range state {
-			store.Apply(version, update)
-		}
+		store.fill(state)
 	}
 	store.history = history{maxSize: historySize, firstSequence: 1, horizon: version}
 	return store

@@ -40,10 +40,7 @@ func BenchmarkRestart(b *testing.B) {
 	var state *intent.State
 	measurePhase(b, "decode", 1, func() { state, err = intent.ReadCheckpoint(bytes.NewReader(checkpoint.Bytes())) })
 	require.NoError(b, err)
-	measurePhase(b, "derive", 1, func() {
-		for range view.DeriveState(state.Peek()) {
-		}
-	})
+	measurePhase(b, "derive", 1, func() { view.DeriveState(state.Peek()) })
 	measurePhase(b, "derive-and-store", 1, func() { view.NewStore(entry.NewSeed("cluster"), checkpointIndex, view.DeriveState(state.Peek())) })
 	log.machine = newBenchmarkMachine(b)
 	measurePhase(b, "restore", 1, func() { require.NoError(b, log.machine.Restore(checkpointIndex, &checkpoint)) })

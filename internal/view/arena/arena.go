@@ -8,7 +8,6 @@ package arena
 
 import (
 	"math/bits"
-	"math/rand/v2"
 	"sync"
 
 	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
@@ -53,6 +52,8 @@ type Arena[T Word] struct {
 	hashTables [][]Slot[T]
 	// seed makes the hash unpredictable, because tenants choose the addresses in keys.
 	seed uint64
+	// stride is the distance between two indexes of pages, and of hashTables. It is 1 except in a result of NewParts.
+	stride int
 	// The padding keeps allocations from evicting the cache line that every lookup reads.
 	_ [64]byte
 
@@ -66,7 +67,7 @@ type Arena[T Word] struct {
 
 // New returns an empty arena.
 func New[T Word]() *Arena[T] {
-	return &Arena[T]{pages: [][]Slot[T]{make([]Slot[T], firstPageLength)}, seed: rand.Uint64()}
+	return NewParts[T](1)[0]
 }
 
 // ReserveConcurrentUse lets goroutines then use and change up to tableCount
@@ -274,13 +275,11 @@ func (a *Arena[T]) allocate(count int) Table {
 	case len(free) > 0:
 		t.location, a.freeLocations[capacity] = free[len(free)-1], free[:len(free)-1]
 	case t.isHashed():
-		t.location, a.hashTables = uint32(len(a.hashTables)), append(a.hashTables, nil)
+		t.location, a.hashTables = uint32(len(a.hashTables)), append(a.hashTables, make([][]Slot[T], a.stride)...)
 	default:
 		if length := len(a.pages[a.lastPage]); a.usedLength+capacity > length {
-			a.lastPage++
-			if a.lastPage == len(a.pages) {
-				a.pages = append(a.pages, nil)
-			}
+			a.lastPage += a.stride
+			a.pages = append(a.pages, make([][]Slot[T], max(0, a.lastPage+1-len(a.pages)))...)
 			a.pages[a.lastPage], a.usedLength = make([]Slot[T], min(2*length, 1<<pageBits)), 0
 		}
 		t.location = uint32(a.lastPage<<pageBits | a.usedLength)
