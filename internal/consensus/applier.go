@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -61,6 +60,10 @@ type applier struct {
 	isWritingCheckpoint atomic.Bool
 	// checkpointIndex is that of the last checkpoint that was started, or 0 if it failed.
 	checkpointIndex atomic.Uint64
+	// incrementIndex is where the next increment starts, and incrementApplyDuration counts from there.
+	incrementIndex         uint64
+	incrementApplyDuration time.Duration
+	writingIncrementCount  atomic.Int32
 }
 
 func (a *applier) run() (err error) {
@@ -92,13 +95,10 @@ func (a *applier) runTask(task replica.Task) error {
 	switch {
 	case task.RestoreIndex != 0:
 		a.lastEntry = nil
-		size, err := a.directory.checkpoints.Read(task.RestoreIndex, func(payload io.Reader) error {
-			return a.config.StateMachine.Restore(task.RestoreIndex, payload)
-		})
+		size, err := a.restoreState(task.RestoreIndex)
 		if err != nil {
 			return fmt.Errorf("restore checkpoint %d: %w", task.RestoreIndex, err)
 		}
-		a.logBytes, a.applyDuration = 0, 0
 		a.checkpointBytes.Store(size)
 	case task.PruneIndex != 0:
 		a.startWorker(func() error {
@@ -135,7 +135,8 @@ func (a *applier) applyEntries(task replica.Task) error {
 	startedAt := time.Now()
 	phasetrace.RecordLog(phasetrace.ApplyStarted, a.entries[len(a.entries)-1].Index)
 	results := a.config.StateMachine.Apply(a.entries)
-	a.applyDuration += time.Since(startedAt)
+	duration := time.Since(startedAt)
+	a.applyDuration, a.incrementApplyDuration = a.applyDuration+duration, a.incrementApplyDuration+duration
 	if len(results) != len(a.entries) {
 		return fmt.Errorf("state machine returned %d results for %d entries", len(results), len(a.entries))
 	}
@@ -147,6 +148,8 @@ func (a *applier) applyEntries(task replica.Task) error {
 
 	if a.isCheckpointDue(task.HasBacklog) && !a.isWritingCheckpoint.Swap(true) {
 		a.startCheckpoint()
+	} else if a.isIncrementDue() {
+		a.startIncrement()
 	}
 	return nil
 }
@@ -210,6 +213,7 @@ func (a *applier) replaceCheckpoint(index uint64, cause error) {
 func (a *applier) startCheckpoint() {
 	header := checkpoint.Header{Index: a.lastEntry.GetIndex(), Term: a.lastEntry.GetTerm()}
 	a.checkpointIndex.Store(header.Index)
+	a.startIncrement()
 	payload, release := a.config.StateMachine.Checkpoint()
 	a.logBytes, a.applyDuration = 0, 0
 	a.startWorker(func() error {

@@ -47,6 +47,8 @@ type Config struct {
 	// CheckpointLogBytes is the log growth that triggers a checkpoint, unless a
 	// quarter of the last checkpoint is more; 0 means 32 MiB.
 	CheckpointLogBytes int64
+	// IncrementApplyDuration is the time in StateMachine.Apply that triggers an increment of an IncrementalMachine; 0 means 1 s.
+	IncrementApplyDuration time.Duration
 	// FileSystem holds DataDirectory; nil means the operating system's.
 	FileSystem vfs.FS
 	// DialerAdapter is nil on the operating system's network.
@@ -83,6 +85,9 @@ func (c *Config) setDefaults() {
 	}
 	if c.CheckpointLogBytes <= 0 {
 		c.CheckpointLogBytes = defaultCheckpointLogBytes
+	}
+	if c.IncrementApplyDuration <= 0 {
+		c.IncrementApplyDuration = defaultIncrementApplyDuration
 	}
 	if c.FileSystem == nil {
 		c.FileSystem = vfs.Default

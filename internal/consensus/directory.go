@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"syscall"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/checkpoint"
@@ -30,6 +31,10 @@ type dataDirectory struct {
 	log         *logstore.Store
 	checkpoints *checkpoint.Store
 	disk        replica.Disk
+	// unselectedIncrements has all intact increments, from load until selectIncrements.
+	unselectedIncrements map[uint64]checkpoint.Increment
+	// first is for the first restore of the process.
+	first firstRestore
 }
 
 func isDiskFull(err error) bool {
@@ -70,11 +75,18 @@ func (d *dataDirectory) load() (err error) {
 	if err != nil {
 		return err
 	}
+	// The log, the checkpoint and the increments each take about a second to read at ten times the reference size.
+	var readers sync.WaitGroup
+	var verifiedIndex uint64
+	readers.Go(func() { verifiedIndex = d.checkpoints.VerifyLatest() })
+	readers.Go(d.readIncrements)
 	d.log, d.disk, err = logstore.Open(fileSystem.PathJoin(d.path, logDirectoryName), d.options)
+	readers.Wait()
 	if err != nil {
 		return err
 	}
-	if index := d.disk.State.CheckpointIndex; index > 0 {
+	d.first = firstRestore{checkpointIndex: d.disk.State.CheckpointIndex}
+	if index := d.disk.State.CheckpointIndex; index > 0 && index != verifiedIndex {
 		_, err = d.checkpoints.Read(index, nil)
 	} else if d.disk.State.Sequence == 0 {
 		err = logstore.CheckAbsence(fileSystem, checkpointDirectory, "the log", ".checkpoint")

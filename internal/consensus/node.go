@@ -145,6 +145,7 @@ func (n *Node) openStorage() (*replica.Record, error) {
 	if owner := directory.disk.State.Name; owner != "" && owner != n.config.Name {
 		return nil, errors.Join(fmt.Errorf("data directory %s belongs to member %q, not %q", directory.path, owner, n.config.Name), directory.close())
 	}
+	directory.selectIncrements()
 	n.writer, err = directory.log.NewWriter(logstore.WriterConfig{
 		TakeWrites: n.takeWrites, CompleteWrites: n.completeWrites, IsRingAllowed: n.config.IsFeatureVersion5,
 	})

@@ -101,18 +101,23 @@ func (s *Snapshot) newCheckpointHeader() *CheckpointHeader {
 }
 
 type checkpointReader struct {
-	source   io.Reader
-	checksum uint32
-	buffer   []byte
-	state    *Snapshot
+	source     io.Reader
+	checksum   uint32
+	buffer     []byte
+	state      *Snapshot
+	increments *mergedIncrements
 }
 
 // ReadCheckpoint returns the state that Snapshot.WriteTo wrote, and reads
 // nothing beyond it. Unless source fails, an error wraps ErrCorruptCheckpoint
-// or ErrUnsupported.
-func ReadCheckpoint(source io.Reader) (*State, error) {
+// or ErrUnsupported. It advances the state by increments, which are consecutive encodings of an Increment.
+func ReadCheckpoint(source io.Reader, increments ...[]byte) (*State, error) {
+	merged, err := mergeIncrements(increments)
+	if err != nil {
+		return nil, err
+	}
 	state := &State{}
-	r := checkpointReader{source: source, state: &state.current}
+	r := checkpointReader{source: source, state: &state.current, increments: merged}
 	if err := r.readHeader(); err != nil {
 		return nil, err
 	}
@@ -120,14 +125,24 @@ func ReadCheckpoint(source io.Reader) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
-	var runs [tableLimit][]*pagetree.Run
+	var runs [storedTableLimit][]*pagetree.Run
+	// A block has the writes between its first and last key, and appendWrites those outside all blocks.
+	var writeCounts [storedTableLimit]int
+	appendWrites := func(table, end int) {
+		if writeCounts[table] < end {
+			runs[table] = append(runs[table], new(pagetree.Run))
+			merged.tables[table].AppendRange(runs[table][len(runs[table])-1], writeCounts[table], end)
+		}
+	}
 	for i, block := range blocks {
 		if block.isMalformed || i > 0 && !blocks[i-1].precedes(block) {
 			return nil, fmt.Errorf("%w: an item of table %d is malformed or out of order", ErrCorruptCheckpoint, block.table)
 		}
-		runs[block.table] = append(runs[block.table], &block.run)
+		appendWrites(block.table, block.firstWrite)
+		runs[block.table], writeCounts[block.table] = append(runs[block.table], &block.run), block.endWrite
 	}
 	for table := range runs {
+		appendWrites(table, merged.tables[table].Len())
 		state.current.tables[table] = pagetree.Join(runs[table])
 	}
 	state.current.rebuildUsage()
@@ -152,7 +167,7 @@ func (r *checkpointReader) readTableBlocks() (blocks []*tableBlock, err error) {
 		block := new(tableBlock)
 		blocks = append(blocks, block)
 		decoders.Go(func() {
-			block.decode(payload)
+			block.decode(payload, r.increments)
 			buffers <- payload
 		})
 	}
@@ -204,6 +219,9 @@ func (r *checkpointReader) readHeader() error {
 	if err != nil {
 		return err
 	}
+	if r.increments.header != nil {
+		data = r.increments.header
+	}
 	var header CheckpointHeader
 	if header.UnmarshalVT(data) != nil || header.Settings == nil || len(header.EvictedRanges) > maxEvictedRanges {
 		return fmt.Errorf("%w: the header is malformed", ErrCorruptCheckpoint)
@@ -228,26 +246,30 @@ type tableBlock struct {
 	run               pagetree.Run
 	firstKey, lastKey string
 	isMalformed       bool
+	// run includes the writes of the increments from firstWrite up to endWrite.
+	firstWrite, endWrite int
 }
 
-func (b *tableBlock) decode(payload []byte) {
+func (b *tableBlock) decode(payload []byte, increments *mergedIncrements) {
 	d := decoder{remaining: payload}
 	b.table = d.readBounded(int(storedTableLimit) - 1)
 	var lastKey []byte
+	var merger pagetree.Merger
 	// The first iteration also runs for a block without items, which is malformed.
 	for isFirst := true; isFirst || len(d.remaining) > 0; isFirst = false {
 		key, value := d.readBytes(), d.readBytes()
 		if isFirst {
-			b.firstKey = string(key)
+			b.firstKey, b.firstWrite = string(key), increments.tables[b.table].Search(key)
+			merger = increments.tables[b.table].NewMerger(b.firstWrite)
 		}
 		if !isFirst && bytes.Compare(lastKey, key) >= 0 || len(key) > pagetree.MaxKeyLength || len(value) > pagetree.MaxValueLength {
 			d.setMalformed()
 			break
 		}
-		b.run.Append(key, value)
+		merger.Append(&b.run, key, value)
 		lastKey = key
 	}
-	b.lastKey, b.isMalformed = string(lastKey), d.malformed
+	b.lastKey, b.endWrite, b.isMalformed = string(lastKey), merger.Next, d.malformed
 }
 
 func (b *tableBlock) precedes(next *tableBlock) bool {

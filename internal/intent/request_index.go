@@ -44,6 +44,9 @@ func (i *requestIndex) prefetch(digests []requestDigest) {
 	}
 }
 
+// BuildRequestIndex spares the next command that work. It writes no table, so ShareSnapshot and readers may run beside it.
+func (s *State) BuildRequestIndex() { s.getRequestIndex() }
+
 // getRequestIndex builds the index at its first use after a fork or a restore.
 func (s *State) getRequestIndex() *requestIndex {
 	if s.requests != nil {

@@ -60,21 +60,23 @@ func encode(output io.Writer, header Header, payload io.WriterTo) error {
 	return err
 }
 
-// decode verifies a whole file of size bytes, and returns its header and payload.
-func decode(file io.ReaderAt, size int64) (Header, *io.SectionReader, error) {
+// decode returns the header and the payload of a whole file of size bytes. It reads all of it if verifiesChecksum is set.
+func decode(file io.ReaderAt, size int64, verifiesChecksum bool) (Header, *io.SectionReader, error) {
 	if size < headerSize+checksumSize {
 		return Header{}, nil, fmt.Errorf("%w: checkpoint has only %d bytes", schema.ErrCorrupt, size)
 	}
 	hash := xxh3.New()
-	if _, err := io.CopyBuffer(hash, io.NewSectionReader(file, 0, size-checksumSize), make([]byte, min(size, bufferSize))); err != nil {
-		return Header{}, nil, err
+	if verifiesChecksum {
+		if _, err := io.CopyBuffer(hash, io.NewSectionReader(file, 0, size-checksumSize), make([]byte, min(size, bufferSize))); err != nil {
+			return Header{}, nil, err
+		}
 	}
 	var data [headerSize + checksumSize]byte
 	parts := io.MultiReader(io.NewSectionReader(file, 0, headerSize), io.NewSectionReader(file, size-checksumSize, checksumSize))
 	if _, err := io.ReadFull(parts, data[:]); err != nil {
 		return Header{}, nil, err
 	}
-	if string(data[:len(magic)]) != magic || binary.LittleEndian.Uint64(data[headerSize:]) != hash.Sum64() {
+	if string(data[:len(magic)]) != magic || verifiesChecksum && binary.LittleEndian.Uint64(data[headerSize:]) != hash.Sum64() {
 		return Header{}, nil, fmt.Errorf("%w: checkpoint does not match its checksum", schema.ErrCorrupt)
 	}
 	if version := binary.LittleEndian.Uint32(data[8:]); version != formatVersion {

@@ -3,8 +3,6 @@ package checkpoint
 import (
 	"context"
 	"errors"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,11 +45,12 @@ func (f countedFile) Close() error {
 	return f.File.Close()
 }
 
-// Prune removes the checkpoints before index. An open file stays readable.
+// Prune removes the checkpoints before index, and the increments that start there. An open file stays readable.
 func (s *Store) Prune(ctx context.Context, index uint64) error {
 	return s.removeFiles(func(name string) bool {
-		fileIndex, err := strconv.ParseUint(strings.TrimSuffix(name, finalSuffix), 10, 64)
-		return err == nil && fileIndex < index
+		fileIndex, isCheckpoint := parseIndex(name, finalSuffix)
+		previousIndex, isIncrement := parseIndex(name, incrementSuffix)
+		return isCheckpoint && fileIndex < index || isIncrement && previousIndex < index
 	}, func(path string) error {
 		file, err := s.unlinkFile(path)
 		if file == nil {

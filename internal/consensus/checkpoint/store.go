@@ -51,7 +51,7 @@ func (s *Store) getPath(index uint64) string {
 
 // Write stores a checkpoint and returns the size of its file. payload may be nil.
 func (s *Store) Write(ctx context.Context, header Header, payload io.WriterTo) (int64, error) {
-	return s.createFile(ctx, header.Index, func(output io.Writer) error { return encode(output, header, payload) }, nil)
+	return s.createFile(ctx, s.getPath(header.Index), func(output io.Writer) error { return encode(output, header, payload) }, nil)
 }
 
 // Receive stores a file that a peer sends, if it is intact and has the expected index and term.
@@ -60,8 +60,8 @@ func (s *Store) Receive(ctx context.Context, index, term uint64, content io.Read
 		_, err := io.Copy(output, content)
 		return err
 	}
-	_, err := s.createFile(ctx, index, copyContent, func(path string) error {
-		return s.readFile(path, index, func(header Header, _ *io.SectionReader) error {
+	_, err := s.createFile(ctx, s.getPath(index), copyContent, func(path string) error {
+		return s.readFile(path, index, true, func(header Header, _ *io.SectionReader) error {
 			if header.Term != term {
 				return fmt.Errorf("checkpoint %d has term %d, expected %d", index, header.Term, term)
 			}
@@ -71,7 +71,7 @@ func (s *Store) Receive(ctx context.Context, index, term uint64, content io.Read
 	return err
 }
 
-func (s *Store) createFile(ctx context.Context, index uint64, writeContent func(io.Writer) error, verify func(path string) error) (int64, error) {
+func (s *Store) createFile(ctx context.Context, finalPath string, writeContent func(io.Writer) error, verify func(path string) error) (int64, error) {
 	path := s.fileSystem.PathJoin(s.directory, strconv.FormatUint(s.temporaryCount.Add(1), 10)+temporarySuffix)
 	file, err := s.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -90,7 +90,7 @@ func (s *Store) createFile(ctx context.Context, index uint64, writeContent func(
 		err = verify(path)
 	}
 	if err == nil {
-		err = s.fileSystem.Rename(path, s.getPath(index))
+		err = s.fileSystem.Rename(path, finalPath)
 	}
 	if err != nil {
 		return 0, errors.Join(err, s.fileSystem.Remove(path))
@@ -115,7 +115,30 @@ func (w *cancelableWriter) Write(data []byte) (int, error) {
 // Read verifies the checkpoint at index, then passes its payload to restore,
 // unless restore is nil or the checkpoint is initial. It returns the payload's size.
 func (s *Store) Read(index uint64, restore func(io.Reader) error) (size int64, err error) {
-	err = s.readFile(s.getPath(index), index, func(header Header, payload *io.SectionReader) error {
+	return s.readPayload(index, true, restore)
+}
+
+// ReadUnverified is Read for a checkpoint that has just been verified.
+func (s *Store) ReadUnverified(index uint64, restore func(io.Reader) error) (size int64, err error) {
+	return s.readPayload(index, false, restore)
+}
+
+// VerifyLatest returns the highest index of any checkpoint, or 0 if there is none or Read fails on it.
+func (s *Store) VerifyLatest() (latestIndex uint64) {
+	names, _ := s.fileSystem.List(s.directory) // The caller's Read reports what is wrong.
+	for _, name := range names {
+		if index, isCheckpoint := parseIndex(name, finalSuffix); isCheckpoint {
+			latestIndex = max(latestIndex, index)
+		}
+	}
+	if _, err := s.Read(latestIndex, nil); err != nil {
+		return 0
+	}
+	return latestIndex
+}
+
+func (s *Store) readPayload(index uint64, verifiesChecksum bool, restore func(io.Reader) error) (size int64, err error) {
+	err = s.readFile(s.getPath(index), index, verifiesChecksum, func(header Header, payload *io.SectionReader) error {
 		size = payload.Size()
 		if header.IsInitial || restore == nil {
 			return nil
@@ -125,13 +148,13 @@ func (s *Store) Read(index uint64, restore func(io.Reader) error) (size int64, e
 	return size, err
 }
 
-func (s *Store) readFile(path string, index uint64, consume func(Header, *io.SectionReader) error) error {
+func (s *Store) readFile(path string, index uint64, verifiesChecksum bool, consume func(Header, *io.SectionReader) error) error {
 	file, size, err := s.openFile(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	header, payload, err := decode(file, size)
+	header, payload, err := decode(file, size, verifiesChecksum)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -85,7 +85,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(encodeSample(f))
 	f.Add([]byte(magic))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		header, payload, err := decode(bytes.NewReader(data), int64(len(data)))
+		header, payload, err := decode(bytes.NewReader(data), int64(len(data)), true)
 		if err != nil {
 			return
 		}

@@ -28,6 +28,11 @@ func (l *Log) getDigestAt(position schema.Position) uint32 {
 	return 0
 }
 
+// HasEntry reports whether the log has an entry at position.
+func (l *Log) HasEntry(position schema.Position) bool {
+	return position.Index > l.compactedIndex && position.Index <= l.lastIndex && l.getTerm(position.Index) == position.Term
+}
+
 // getCommittedDigest is getDigest, except that it returns 0 if the entry is not committed here.
 func (r *Replica) getCommittedDigest(index uint64) uint32 {
 	if index > r.committedIndex {

@@ -149,7 +149,7 @@ func New(config Config, disk Disk, record *Record) *Replica {
 		}
 	}
 	if r.state.CheckpointIndex > 0 {
-		r.restoreCheckpoint(r.state.CheckpointIndex)
+		r.restoreCheckpoint(max(r.state.CheckpointIndex, disk.IncrementIndex))
 	}
 	r.recovery.discoveryEndsAt = discoveryPeriod
 	r.recovery.isCopy = disk.IsCopy

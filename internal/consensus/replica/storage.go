@@ -27,6 +27,8 @@ type Disk struct {
 	IsCopy bool
 	// LastCommandAt is the leader's time in the last command of Log, or zero.
 	LastCommandAt time.Time
+	// IncrementIndex, unless 0, is a committed index after the checkpoint whose state the host restores in its place.
+	IncrementIndex uint64
 }
 
 // NewEmptyDisk returns the content of an empty data directory.

@@ -39,18 +39,24 @@ func (p *checkpointPayload) WriteTo(destination io.Writer) (int64, error) {
 	return intentBytes + trailerBytes, err
 }
 
-// readTrailer reads what follows state. A founding checkpoint, a restored backup and a checkpoint
+func (m *Machine) newTrailer() checkpointTrailer {
+	return checkpointTrailer{m.Removals.ExportDeletions(), m.GetIncarnationVersion(), m.AuditTrail.Export()}
+}
+
+// readTrailer reads what follows state, and advances it by increments. A founding checkpoint, a restored backup and a checkpoint
 // of an earlier release have no trailer, so their switches may hold any deleted resource.
 // For those it also calls state.AssumeEarlierAgents.
-func readTrailer(source io.Reader, state *intent.State) (trailer checkpointTrailer, err error) {
+func readTrailer(source io.Reader, increments []storedIncrement, state *intent.State) (trailer checkpointTrailer, err error) {
 	switch err := gob.NewDecoder(source).Decode(&trailer); {
-	case errors.Is(err, io.EOF):
+	case err != nil && !errors.Is(err, io.EOF):
+		return trailer, fmt.Errorf("read the trailer of the checkpoint: %w", err)
+	case len(increments) > 0:
+		return advanceTrailer(trailer, increments)
+	case err != nil:
 		state.AssumeEarlierAgents()
 		for range state.Peek().ScanMasteredHypervisors() {
 			trailer.Deletions.Horizon = state.GetVersion()
 		}
-	case err != nil:
-		return trailer, fmt.Errorf("read the trailer of the checkpoint: %w", err)
 	}
 	return trailer, nil
 }

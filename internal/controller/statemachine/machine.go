@@ -54,6 +54,8 @@ type Machine struct {
 	uploads []*pendingUpload
 	// lastSmallTransaction is when this replica last applied one that needs no upload.
 	lastSmallTransaction time.Time
+	// incrementVersion is that of the last TakeIncrement or Restore.
+	incrementVersion uint64
 	// observers is empty until Attach: they need the node, which
 	// applies its log as soon as it starts.
 	observers Observers
@@ -139,14 +141,26 @@ func (m *Machine) publishState() {
 // Checkpoint is ShareSnapshot, with a checkpointTrailer.
 func (m *Machine) Checkpoint() (payload io.WriterTo, release func()) {
 	snapshot, release := m.ShareSnapshot()
-	trailer := checkpointTrailer{m.Removals.ExportDeletions(), m.GetIncarnationVersion(), m.AuditTrail.Export()}
+	trailer := m.newTrailer()
 	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
 	return &checkpointPayload{snapshot, trailer}, release
 }
 
 // Restore replaces the intent with the checkpoint at index, and ends all sessions.
 func (m *Machine) Restore(index uint64, reader io.Reader) error {
-	state, err := intent.ReadCheckpoint(reader)
+	return m.RestoreIncrements(index, reader, nil)
+}
+
+// RestoreIncrements implements consensus.IncrementalMachine.
+func (m *Machine) RestoreIncrements(index uint64, reader io.Reader, payloads [][]byte) (err error) {
+	increments, writes := make([]storedIncrement, len(payloads)), make([][]byte, len(payloads))
+	for position, payload := range payloads {
+		if increments[position], err = splitIncrement(payload); err != nil {
+			return err
+		}
+		writes[position] = increments[position].writes
+	}
+	state, err := intent.ReadCheckpoint(reader, writes...)
 	if err != nil {
 		return err
 	}
@@ -155,20 +169,27 @@ func (m *Machine) Restore(index uint64, reader io.Reader) error {
 	}
 	state.SetCommandDecoder(decodeCommand)
 	state.Apply(index, time.Time{}, nil) // A new incarnation may start above the version of its checkpoint.
-	trailer, err := readTrailer(reader, state)
+	state.TakeIncrement()                // The next increment starts from the stored tables, so it has the writes of readTrailer.
+	trailer, err := readTrailer(reader, increments, state)
 	if err != nil {
 		return err
 	}
 	defer m.Pins.Clear() // It follows the unlock.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state = state
+	m.state, m.incrementVersion = state, index
 	m.Removals.ImportDeletions(trailer.Deletions)
 	m.AuditTrail.Import(trailer.AuditRecords)
 	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
 	m.incarnationVersion.Store(trailer.IncarnationVersion)
 	m.attemptExpiry.Store(state.GetAttemptExpiry())
-	m.Feed.Reset(state.Peek())
+	// These only read the tables, and take one core each.
+	var builders sync.WaitGroup
+	defer state.ReleaseSnapshot()
+	defer builders.Wait()
+	shared := state.ShareSnapshot()
+	builders.Go(func() { m.Feed.Reset(shared) })
+	builders.Go(state.BuildRequestIndex)
 	m.publishState()
 	return nil
 }

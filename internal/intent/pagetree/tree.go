@@ -31,6 +31,9 @@ type Tree struct {
 	frozenLimit, sharedLimit uint64
 	// previous is the buffer for the values that Put and Delete return.
 	previous []byte
+	// writeCount counts the calls of Put and Delete. journal is nil until TakeWrites.
+	writeCount uint64
+	journal    *journal
 }
 
 var lastOwner atomic.Uint64
@@ -91,6 +94,7 @@ func (t *Tree) GetFirst() (key, value []byte, found bool) {
 // Put sets the value of key and returns the previous one, which is valid until
 // t is modified again. Neither argument may refer to memory of t.
 func (t *Tree) Put(key, value []byte) (previous []byte, found bool) {
+	t.recordWrite(key, value, 1+len(value))
 	count := t.count
 	if leaf, index, found := t.hints.findHinted(key); leaf != nil && (leaf.hasRoom(len(key)+len(value)) || found && len(leaf.getValue(index)) == len(value)) {
 		t.putInLeaf(leaf, index, found, key, value)
@@ -152,6 +156,7 @@ func (t *Tree) deleteInLeaf(leaf *node, index int) {
 
 // Delete removes key and returns its value, which is valid until t is modified again.
 func (t *Tree) Delete(key []byte) (previous []byte, found bool) {
+	t.recordWrite(key, nil, 0)
 	// Only a descent can merge a leaf that becomes small.
 	if leaf, index, found := t.hints.findHinted(key); found && len(leaf.data)-len(key)-len(leaf.getValue(index)) >= mergeSize {
 		t.deleteInLeaf(leaf, index)
