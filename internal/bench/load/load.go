@@ -44,16 +44,23 @@ type Generator struct {
 	// Sleep waits for the last milliseconds before a change is due. Default: time.Sleep.
 	Sleep func(time.Duration)
 
-	applier       Applier
-	attemptSlots  chan struct{}
-	retrySlots    chan struct{}
-	sentCount     atomic.Int64
-	resolvedCount atomic.Int64
+	applier Applier
+	// The changes of large tenants have slots of their own. Otherwise their queue in the controllers would hold up the others here.
+	smallSlots, largeSlots callSlots
+	sentCount              atomic.Int64
+	resolvedCount          atomic.Int64
+}
+
+// callSlots has an element for each call in flight.
+type callSlots struct{ attempts, retries chan struct{} }
+
+func newCallSlots() callSlots {
+	return callSlots{make(chan struct{}, maxAttemptsInFlight), make(chan struct{}, maxRetriesInFlight)}
 }
 
 // NewGenerator returns a generator that sends through applier.
 func NewGenerator(applier Applier) *Generator {
-	return &Generator{Sleep: time.Sleep, applier: applier, attemptSlots: make(chan struct{}, maxAttemptsInFlight), retrySlots: make(chan struct{}, maxRetriesInFlight)}
+	return &Generator{Sleep: time.Sleep, applier: applier, smallSlots: newCallSlots(), largeSlots: newCallSlots()}
 }
 
 // GetCounts returns how many transactions have become due, and how many of those have returned.
@@ -67,7 +74,7 @@ func (g *Generator) Import(ctx context.Context, operations []*holdfastv1.Operati
 	for start, count := 0, importOperationCount; start < len(operations); {
 		call := history.Call{Operations: operations[start:min(start+count, len(operations))], Setup: true, Scheduled: history.Now()}
 		g.sentCount.Add(1)
-		code := g.sendCall(ctx, &call)
+		code := g.sendCall(ctx, &call, g.smallSlots)
 		switch {
 		case call.Outcome == history.Acknowledged:
 			calls, start, count = append(calls, call), start+len(call.Operations), min(2*count, importOperationCount)
@@ -122,7 +129,11 @@ func (g *Generator) Run(ctx context.Context, schedule Schedule, start history.Ti
 			if predecessor != nil {
 				<-predecessor
 			}
-			g.sendCall(ctx, call)
+			if change.Bulk || change.IsOfLargeTenant {
+				g.sendCall(ctx, call, g.largeSlots)
+			} else {
+				g.sendCall(ctx, call, g.smallSlots)
+			}
 		})
 	}
 	return calls
@@ -153,11 +164,11 @@ func (g *Generator) waitUntilDue(ctx context.Context, scheduled history.Time, st
 }
 
 // sendCall sends a transaction until it is acknowledged or rejected, or ctx ends. It returns the code of a rejection.
-func (g *Generator) sendCall(ctx context.Context, call *history.Call) connect.Code {
+func (g *Generator) sendCall(ctx context.Context, call *history.Call, slots callSlots) connect.Code {
 	defer g.resolvedCount.Add(1)
 	// The outcome of a request ID is final, so a conflict needs a new request.
 	for deadline := time.Now().Add(g.ConflictTimeout); ; time.Sleep(retryInterval) {
-		code := connect.CodeOf(g.sendRequest(ctx, call))
+		code := connect.CodeOf(g.sendRequest(ctx, call, slots))
 		if code != connect.CodeFailedPrecondition || time.Now().After(deadline) {
 			return code
 		}
@@ -165,17 +176,17 @@ func (g *Generator) sendCall(ctx context.Context, call *history.Call) connect.Co
 }
 
 // sendRequest repeats one request until its outcome is definite, and returns its last error.
-func (g *Generator) sendRequest(ctx context.Context, call *history.Call) error {
-	g.attemptSlots <- struct{}{}
+func (g *Generator) sendRequest(ctx context.Context, call *history.Call, slots callSlots) error {
+	slots.attempts <- struct{}{}
 	request := client.NewApplyRequest(call.Operations...)
 	call.RequestKey, call.Sent = phasetrace.HashName(request.RequestId), history.Now()
 	isResolved, err := g.sendAttempt(ctx, request, call)
-	<-g.attemptSlots
+	<-slots.attempts
 	if isResolved {
 		return err
 	}
-	g.retrySlots <- struct{}{}
-	defer func() { <-g.retrySlots }()
+	slots.retries <- struct{}{}
+	defer func() { <-slots.retries }()
 	for {
 		if isResolved, err := g.sendAttempt(ctx, request, call); isResolved {
 			return err

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,6 +48,19 @@ func TestOnlyOrderingKeysDelayChanges(t *testing.T) {
 				t.Errorf("call %d: scheduled at %v, sent at %v, %s; expected %v, %v, acknowledged",
 					index, call.Scheduled.Sub(start), call.Sent.Sub(start), call.Outcome, changes[index].At, expectedSendTimes[index])
 			}
+		}
+	})
+}
+
+func TestQueueOfALargeTenantDelaysNoOtherChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		generator := NewGenerator(applyFunc(func(*holdfastv1.ApplyRequest) (uint64, error) {
+			time.Sleep(time.Minute)
+			return 1, nil
+		}))
+		changes := append(slices.Repeat([]workload.Change{{IsOfLargeTenant: true}}, 2*maxAttemptsInFlight), workload.Change{At: time.Second})
+		if last := generator.Run(t.Context(), NewSchedule(changes), history.Now(), nil)[len(changes)-1]; last.Sent != last.Scheduled {
+			t.Errorf("the small tenant's change was sent %v late, expected 0", last.Sent.Sub(last.Scheduled))
 		}
 	})
 }

@@ -171,8 +171,17 @@ func getEffectPeriod(event fault.Event) fault.Interval {
 // selectDepartures returns the snapshots of the agents that event took their master from.
 func (t *Timeline) selectDepartures(event fault.Event) []Snapshot {
 	period := getEffectPeriod(event)
+	// An agent of a lost zone has lost every controller, and sweeps only after the zone's return.
+	isInLostZone := map[string]bool{}
+	for _, other := range t.Events {
+		if other.InZoneLoss && event.InZoneLoss {
+			for _, hypervisor := range other.Hypervisors {
+				isInLostZone[hypervisor] = true
+			}
+		}
+	}
 	return t.selectSnapshots(event, period.Start, func(s Snapshot) bool {
-		return s.PreviousMaster == event.Controller && period.Contains(s.SweptAt) && (!s.Upgrade || s.SweptAt.Before(event.End))
+		return !isInLostZone[s.Hypervisor] && s.PreviousMaster == event.Controller && period.Contains(s.SweptAt) && (!s.Upgrade || s.SweptAt.Before(event.End))
 	})
 }
 

@@ -39,7 +39,7 @@ func (r *run) measureTenants(timeline *report.Timeline, deliveries []checker.Del
 		call, owner := &r.evidence.Calls[index], owners[index]
 		finished := r.getFinishTime(call, deliveries[index])
 		planned := &r.workload.Changes[index-r.setupCount]
-		isLarge := owner != nil && (owner.IsLarge() || slices.Contains(r.workload.LargeTenants, owner.Name))
+		isLarge := owner != nil && (owner.IsLarge() || planned.IsOfLargeTenant)
 		if finished == 0 || planned.Bulk && !isLarge {
 			continue
 		}

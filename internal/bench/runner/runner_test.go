@@ -134,6 +134,7 @@ func checkZoneLoss(t *testing.T, result *report.Report) {
 	// On a loaded machine, the leadership can have moved to the zone with one voter.
 	require.GreaterOrEqual(t, len(lost.Targets), 3)
 	require.Positive(t, lost.AgentsMoved)
+	require.Less(t, lost.ResyncMs, 8000.0, "the agents of the zone itself do not count")
 	require.Equal(t, fault.Kill, crash.Action)
 	require.Greater(t, crash.AtMs, lost.AtMs+8000)
 	require.Greater(t, result.UnreachableLatencyMs.All.Max, 7000.0)

@@ -35,6 +35,9 @@ var (
 	launchPeriod = Period{"launch", 15 * time.Second, 35 * time.Second}
 )
 
+// largeTenantPrefix starts the names of the large tenants, and so their ordering keys.
+const largeTenantPrefix = "large"
+
 // RegionLeadIn is the load of the profile region that precedes the first fault. It covers the burst and the launch.
 const RegionLeadIn = 40 * time.Second
 
@@ -47,8 +50,8 @@ func (g *generator) addRegion(result *Workload, region Region) stream {
 	var cumulativeSizes []float64
 	totalSize := 0
 	for rank, size := range region.LargePortCounts {
-		owner := new(g.newTenant("large"+strconv.Itoa(rank), size, largeTenantNetworkCount))
-		result.Initial, result.LargeTenants = owner.appendInitial(result.Initial), append(result.LargeTenants, owner.id)
+		owner := new(g.newTenant(largeTenantPrefix+strconv.Itoa(rank), size, largeTenantNetworkCount))
+		result.Initial = owner.appendInitial(result.Initial)
 		g.largeTenants, churns = append(g.largeTenants, owner), append(churns, g.newChurn(owner, size, max(1, size/500)))
 		totalSize += size
 		cumulativeSizes = append(cumulativeSizes, float64(totalSize))

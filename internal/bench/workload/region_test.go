@@ -36,7 +36,6 @@ func TestRegionWithZoneLoss(t *testing.T) {
 	outage := Period{Start: RegionLeadIn, End: RegionLeadIn + 35*time.Second}
 	generated, profile := generateProfile(t, "region-0.02x", Options{Seed: 3, Duration: 80 * time.Second, Services: true, ZoneLoss: outage})
 	require.Equal(t, Profile{"region-0.02x", 400, 22_000, 6_000, 100, Region{[...]int{1000, 400, 200}, 20, 400}}, profile)
-	require.Equal(t, []string{"large0", "large1", "large2"}, generated.LargeTenants)
 
 	state, ownership, ports := intent.NewState(), new(Ownership), map[string]*holdfastv1.Port{}
 	apply := func(operations []*holdfastv1.Operation) *TenantSize {
@@ -74,6 +73,7 @@ func TestRegionWithZoneLoss(t *testing.T) {
 			require.False(t, isPortInLostZone(port), "%s enters the lost zone at %v", port.GetId(), change.At)
 		}
 		owner := apply(change.Operations).Name
+		require.Equal(t, strings.HasPrefix(owner, "large"), change.IsOfLargeTenant)
 		changeCounts[int(change.At.Seconds())]++
 		if launchPeriod.Contains(change.At) && strings.HasPrefix(owner, "large") {
 			require.Equal(t, "large0", owner)

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"strings"
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -34,7 +35,7 @@ func (g *generator) mergeStreams(streams []stream, end time.Duration) (changes [
 		numbers[next]++
 		g.now = at
 		if operation, orderingKey := streams[next].generate(at); operation != nil {
-			changes = append(changes, Change{At: at, Operations: []*holdfastv1.Operation{operation}, OrderingKey: orderingKey})
+			changes = append(changes, Change{At: at, Operations: []*holdfastv1.Operation{operation}, OrderingKey: orderingKey, IsOfLargeTenant: strings.HasPrefix(orderingKey, largeTenantPrefix)})
 		}
 	}
 }

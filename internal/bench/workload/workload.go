@@ -19,9 +19,8 @@ type Workload struct {
 	Faults  []Fault
 	// Flood is nil unless Options.BulkLoad is a flood. Replay files leave it out.
 	Flood *Flood
-	// LargeTenants names the large tenants of a Region, and Periods the parts of the load that differ. Replay files leave both out.
-	LargeTenants []string
-	Periods      []Period
+	// Periods has the parts of the load that differ. Replay files leave it out.
+	Periods []Period
 }
 
 // Change is one transaction.
@@ -34,6 +33,8 @@ type Change struct {
 	OrderingKey string
 	// Bulk marks the changes of Options.Fairness.
 	Bulk bool
+	// IsOfLargeTenant marks those of the large tenants of a Region.
+	IsOfLargeTenant bool
 }
 
 // ListHypervisors returns the IDs of the hypervisors that the workload puts, in
