@@ -37,7 +37,7 @@ const (
 	minStopApplyDuration = time.Second
 	// A leader hands over at each maxCheckpointReplacements-th replacement of an unusable checkpoint.
 	maxCheckpointReplacements = 3
-	// stopPollInterval is how often PrepareStop checks its checkpoint.
+	// stopPollInterval is how often waitForCheckpoint checks its checkpoint.
 	stopPollInterval = 10 * time.Millisecond
 )
 
@@ -168,8 +168,18 @@ func (a *applier) isCheckpointDue(hasBacklog bool) bool {
 // PrepareStop writes a checkpoint if that takes less time than the next start would need to replay the log.
 // The node keeps running. A StateMachine whose method NeedsCheckpoint returns true gets one in any case. It returns when the checkpoint is recorded, or when ctx ends.
 func (n *Node) PrepareStop(ctx context.Context) {
+	n.waitForCheckpoint(ctx, func() bool {
+		machine, canRequest := n.config.StateMachine.(interface{ NeedsCheckpoint() bool })
+		return canRequest && machine.NeedsCheckpoint() ||
+			n.applier.applyDuration > max(minStopApplyDuration, time.Duration(n.applier.checkpointDuration.Load()))
+	})
+}
+
+// waitForCheckpoint starts a checkpoint if isWorthwhile, which runs under the applier's mutex.
+// It returns when the last checkpoint that was started is recorded or has failed, or when ctx ends.
+func (n *Node) waitForCheckpoint(ctx context.Context, isWorthwhile func() bool) {
 	started := make(chan uint64, 1)
-	go func() { started <- n.applier.startFinalCheckpoint(ctx) }() // A stalled state machine holds the mutex.
+	go func() { started <- n.applier.startCheckpointIf(ctx, isWorthwhile) }() // A stalled state machine holds the mutex.
 	select {
 	case index := <-started:
 		for n.GetStatus().CheckpointIndex < min(index, n.applier.checkpointIndex.Load()) && n.ctx.Err() == nil {
@@ -181,15 +191,11 @@ func (n *Node) PrepareStop(ctx context.Context) {
 	}
 }
 
-// startFinalCheckpoint returns the index of the checkpoint that the next start should find, or 0.
-func (a *applier) startFinalCheckpoint(ctx context.Context) (index uint64) {
+// startCheckpointIf returns the index of the last checkpoint that was started, or 0.
+func (a *applier) startCheckpointIf(ctx context.Context, isWorthwhile func() bool) (index uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	isWorthwhile := a.applyDuration > max(minStopApplyDuration, time.Duration(a.checkpointDuration.Load()))
-	if machine, canRequest := a.config.StateMachine.(interface{ NeedsCheckpoint() bool }); canRequest && machine.NeedsCheckpoint() {
-		isWorthwhile = true
-	}
-	if isWorthwhile && a.lastEntry != nil && ctx.Err() == nil && a.ctx.Err() == nil && !a.isWritingCheckpoint.Swap(true) {
+	if isWorthwhile() && a.lastEntry != nil && ctx.Err() == nil && a.ctx.Err() == nil && !a.isWritingCheckpoint.Swap(true) {
 		a.startCheckpoint()
 	}
 	return a.checkpointIndex.Load()

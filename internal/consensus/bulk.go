@@ -49,6 +49,7 @@ func (n *Node) transferCheckpoint(name string, message *raftpb.Message) error {
 	case <-n.ctx.Done():
 		return ErrClosed
 	}
+	message = n.refreshCheckpoint(name, message)
 	file, size, err := n.directory.checkpoints.OpenFile(message.Snapshot.Metadata.GetIndex())
 	if err != nil {
 		return err

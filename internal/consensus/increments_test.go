@@ -150,3 +150,23 @@ func TestNoIncrementIsWrittenWhileADowngradeIsPossible(t *testing.T) {
 	_, member := newClusterWithIncrements(t, false)
 	require.Empty(t, listIncrements(t, member))
 }
+
+func TestMemberThatNeedsACheckpointGetsAFreshOne(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	c := startTestCluster(t, 3, func(config *Config) { config.CheckpointLogBytes = 20_000 })
+	leader, followers := c.waitForLeader()
+	absent := followers[0]
+	absent.stop()
+	for leader.GetStatus().FirstIndex < 100 {
+		c.propose(leader, 1)
+	}
+	c.propose(leader, 100) // These are over half of CheckpointLogBytes, and less than all of it.
+	before := leader.GetStatus()
+	require.Less(t, before.CheckpointIndex, before.LastIndex-90)
+
+	absent.start()
+	c.checkConvergence()
+	require.GreaterOrEqual(t, absent.GetStatus().CheckpointIndex, before.LastIndex)
+}

@@ -81,6 +81,23 @@ func (r *Replica) sendCheckpoint(to *peer, message *raftpb.Message) {
 	r.Host.SendCheckpoint(to.name, message)
 }
 
+// RenewCheckpointMessage returns the message of a Host.SendCheckpoint call that is in progress, with the latest checkpoint.
+// Raft accepts the acknowledgement of a later snapshot than it has sent. After an election, that could have a later term than message.
+func (r *Replica) RenewCheckpointMessage(name string, message *raftpb.Message) *raftpb.Message {
+	snapshot, _ := raftStorage{r}.Snapshot() // It never fails.
+	index := snapshot.Metadata.GetIndex()
+	if message.GetTerm() != r.term || index <= message.Snapshot.Metadata.GetIndex() {
+		return message
+	}
+	renewed := &raftpb.Message{Type: message.Type, From: message.From, To: message.To, Term: message.Term, Context: message.Context, Snapshot: snapshot}
+	r.log.attachDigest(renewed)
+	to := r.getPeer(name)
+	if to.neededIndex = index + 1; r.upstream.checkpointReceiver == to {
+		r.upstream.sentCheckpointIndex = index
+	}
+	return renewed
+}
+
 // hasBulkTraffic reports whether there is some, or has been within maxAge.
 func (r *Replica) hasBulkTraffic(maxAge time.Duration) bool {
 	return r.loadCount+r.checkpointSendCount > 0 || (r.lastBulkAt > 0 && r.now-r.lastBulkAt < maxAge)
