@@ -116,7 +116,7 @@ func TestRestoreRejectsATruncatedIncrement(t *testing.T) {
 	f := newIncrementFixture(t, intent.NewState())
 	index := f.applyCommand(intent.NewTransactionCommand(intenttest.NewAliasRequest()))
 	increment := encodePayload(t, f.machine.TakeIncrement())
-	for length := range len(increment) {
+	for length := range increment {
 		require.Error(t, New().RestoreIncrements(index, bytes.NewReader(f.checkpoint), [][]byte{increment[:length]}), "length %d", length)
 	}
 }
