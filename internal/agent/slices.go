@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -13,6 +14,9 @@ import (
 )
 
 // This file writes the views that package slicing has deferred.
+
+// fleetSliceTurns keeps the slices of a fleet's agents from taking all cores, which separate hypervisors would not share.
+var fleetSliceTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
 type sliceState struct {
 	// table.writeLock guards scheduler and fence, which is that of the last write.
@@ -53,11 +57,12 @@ func (t *table) deferLargeViews(next *write) {
 		t.slices.scheduler.Reset()
 		return
 	}
-	var records slicing.Write
-	records.Removed, records.Added = next.backlog.GetDifference()
-	if !t.slices.scheduler.Defer(&records, t.input.Select) {
+	removed, added := next.backlog.GetDifference()
+	if !t.slices.scheduler.MayDefer(len(removed) + len(added)) {
 		return
 	}
+	records := slicing.Write{Removed: removed, Added: added}
+	t.slices.scheduler.Defer(&records, t.input.Select)
 	next.setRecords(&records)
 	// A Probe with the version of next must already name the ports that it leaves inactive.
 	slots := slices.Concat(t.slices.getInactiveSlots(), t.slices.scheduler.ListInactiveSlots())
@@ -90,6 +95,16 @@ func (t *table) continueSlices(err error) {
 
 // writeSlice writes the next slice, and then a change that has arrived meanwhile.
 func (t *table) writeSlice() {
+	if t.writesInline {
+		select {
+		case fleetSliceTurns <- struct{}{}:
+			defer func() { <-fleetSliceTurns }()
+		case <-t.changeSignal:
+			t.flush(false)
+			wait.Signal(t.slices.signal)
+			return
+		}
+	}
 	t.writeLock <- struct{}{}
 	t.mutex.Lock()
 	// An agent that has left its master writes nothing more in that epoch. The next sweep continues the slices.

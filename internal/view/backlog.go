@@ -1,8 +1,6 @@
 package view
 
 import (
-	"sync"
-
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
 )
@@ -31,24 +29,6 @@ type backlogPartition struct {
 	// digest, unless 0, is that of the agent's content. The
 	// partition did not have it before searchedVersion, as far as the history tells.
 	digest, searchedVersion uint64
-}
-
-// image is the immutable content of a large partition, which subscribers share.
-type image struct {
-	id entry.PartitionID
-	// chunks and the result of getPacked replace the partition.
-	chunks    []entry.Chunk
-	getPacked func() []entry.Chunk
-}
-
-func (i *image) listEntries(yield func(entry.Entry) bool) {
-	for block := range entry.DecodeBlocks(i.chunks) {
-		for index := 0; block.Operation == entry.OperationPut && index < block.Count; index++ {
-			if !yield(block.GetEntry(index)) {
-				return
-			}
-		}
-	}
 }
 
 // isFull reports whether changes are tracked by partition. That takes ten times as long
@@ -148,7 +128,7 @@ func (s *Store) patchDeferred(subscriber *Subscriber) (unpatched []partitionInde
 }
 
 // encodeDeferred queues the deferred partitions of subscriber. It returns the large ones instead.
-func (s *Store) encodeDeferred(subscriber *Subscriber) (images []*image) {
+func (s *Store) encodeDeferred(subscriber *Subscriber) (images []image) {
 	s.patchDeferred(subscriber)
 	var missing []partitionIndex
 	for id, deferred := range subscriber.backlog.partitions.All() {
@@ -166,7 +146,7 @@ func (s *Store) encodeDeferred(subscriber *Subscriber) (images []*image) {
 		if p := s.partitions.get(*index); p.getSize() <= maxCopiedSize {
 			subscriber.queue.Replace(p.getID(), s.collectEntries(p))
 		} else {
-			images = append(images, s.getImage(*index))
+			images = append(images, *s.getImage(*index, subscriber.heldCount > 0))
 		}
 	})
 	return images
@@ -188,15 +168,4 @@ func (s *Store) prefetchContent(index *partitionIndex) {
 	if p := s.partitions.get(*index); p.getSize() <= maxCopiedSize {
 		s.entries.PrefetchSlots(p.entries)
 	}
-}
-
-func (s *Store) getImage(index partitionIndex) *image {
-	if p := s.partitions.get(index); !p.hasImage {
-		var encoder entry.Encoder
-		encoder.Replace(p.getID(), s.collectEntries(p))
-		chunks := encoder.Finish()
-		s.images[index] = &image{p.getID(), chunks, sync.OnceValue(func() []entry.Chunk { return entry.Compact(chunks, nil) })}
-		p.hasImage = true
-	}
-	return s.images[index]
 }

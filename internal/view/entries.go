@@ -127,8 +127,7 @@ func (s *Store) applyContributions(p *partition, changed entry.Record, countDiff
 func (s *Store) publishEffect(index partitionIndex, effect *entryEffect) {
 	p := s.partitions.get(index)
 	if p.hasImage {
-		p.hasImage = false
-		delete(s.images, index)
+		s.updateImage(index, effect.chunks)
 	}
 	if p.entries.Len() == 0 {
 		s.reduced = append(s.reduced, index)

@@ -59,7 +59,7 @@ func (s *Store) StartReconciliation(subscriber *Subscriber, seed entry.Seed) *Re
 		if !isResumed {
 			lastKey = math.MaxUint64
 		}
-		r.partitions[p.getID()] = &reconciledPartition{image: s.getImage(index), heldDigest: subscriber.trackPartition(p).digest, digest: p.digestLow, lastKey: lastKey}
+		r.partitions[p.getID()] = &reconciledPartition{image: s.getImage(index, false), heldDigest: subscriber.trackPartition(p).digest, digest: p.digestLow, lastKey: lastKey}
 	}
 	return r
 }

@@ -67,12 +67,12 @@ type Changes struct {
 	// Summary describes the whole view at Version.
 	Summary entry.Summary
 	// Chunks ends with the chunks of images, from the index imageStart.
-	images     []*image
+	images     []image
 	imageStart int
 }
 
-// Compact returns equivalent changes without repeated keys, in packed
-// blocks. It leaves small changes as they are. It does not use the Store, so
+// Compact returns equivalent changes in packed blocks, in which only the tail of an
+// image repeats a key. It leaves small changes as they are. It does not use the Store, so
 // call it outside of the Store's lock: it takes about a millisecond for a whole view.
 func (c Changes) Compact() Changes {
 	if c.Size <= MaxSmallQueueSize {
@@ -84,7 +84,7 @@ func (c Changes) Compact() Changes {
 	}
 	chunks := entry.Compact(c.Chunks[:c.imageStart], func(id entry.PartitionID) bool { return isReplaced[id] })
 	for _, whole := range c.images {
-		chunks = append(chunks, whole.getPacked()...)
+		chunks = append(append(chunks, whole.getPacked()...), entry.Compact(whole.tail, nil)...)
 	}
 	return Changes{Chunks: chunks, Size: entry.GetSize(chunks), Version: c.Version, Summary: c.Summary, imageStart: len(chunks)}
 }
@@ -146,7 +146,7 @@ func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Change
 	changes.Chunks, subscriber.heldCount = subscriber.queue.Flush(buffer), uint32(subscriber.summary.Count)
 	changes.imageStart = len(changes.Chunks)
 	for _, whole := range changes.images {
-		changes.Chunks = append(changes.Chunks, whole.chunks...)
+		changes.Chunks = append(append(changes.Chunks, whole.chunks...), whole.tail...)
 	}
 	changes.Size = entry.GetSize(changes.Chunks)
 	return changes

@@ -1,13 +1,20 @@
 package slicing
 
-import "github.com/nalora-cloud/holdfast/internal/entry"
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
 
 type partitionSet map[entry.PartitionID]bool
 
-// graph says which partitions the packets of each local port can reach. It is derived from the entries of a view.
+// graph says which of some relevant partitions the packets of each local port can reach. It is derived from the entries of a view.
 type graph struct {
-	// partitions has those of the view.
+	// partitions has the relevant ones as keys, and is true for those of the view.
 	partitions partitionSet
+	// networks has those of the router that is being read.
+	router   entry.PartitionID
+	networks []entry.PartitionID
 	// roots is indexed by slot.
 	roots map[uint16][]entry.PartitionID
 	edges map[entry.PartitionID][]entry.PartitionID
@@ -36,15 +43,24 @@ func isSliceable(id entry.PartitionID) bool {
 	return false
 }
 
-func readGraph(selectInput Selector) *graph {
-	g := &graph{partitions: partitionSet{}, roots: map[uint16][]entry.PartitionID{}, edges: map[entry.PartitionID][]entry.PartitionID{}}
+// readGraph takes ownership of relevant, whose values must be false.
+func readGraph(selectInput Selector, relevant partitionSet) *graph {
+	g := &graph{partitions: relevant, roots: map[uint16][]entry.PartitionID{}, edges: map[entry.PartitionID][]entry.PartitionID{}}
 	for record := range selectInput(func(id entry.PartitionID) bool {
-		g.partitions[id] = true
+		if g.isRelevant(id) {
+			g.partitions[id] = true
+		}
 		return hasEdges(id)
 	}) {
 		g.addRecord(record)
 	}
+	g.finishRouter()
 	return g
+}
+
+func (g *graph) isRelevant(id entry.PartitionID) bool {
+	_, found := g.partitions[id]
+	return found
 }
 
 func (g *graph) addRecord(record entry.Record) {
@@ -59,6 +75,11 @@ func (g *graph) addRecord(record entry.Record) {
 		g.roots[port.Slot] = append(g.roots[port.Slot], entry.NewPartitionID(entry.PartitionRules, port.Group))
 	case entry.KindFloatingIP:
 		g.publicNetworks = append(g.publicNetworks, record.FloatingIP().Network)
+	case entry.KindLocalGateway:
+		// It has no entry.PortNetwork, and so is always active.
+		gateway := record.LocalGateway()
+		g.roots[gateway.Slot] = append(g.roots[gateway.Slot], entry.NewPartitionID(entry.PartitionRouter, gateway.Router))
+		g.publicNetworks = append(g.publicNetworks, gateway.Network)
 	case entry.KindNeighbor:
 		if address, isLocal := record.Neighbor().AsLocalAddress(); isLocal {
 			g.publicNetworks = append(g.publicNetworks, address.Network)
@@ -75,8 +96,19 @@ func (g *graph) addRecord(record entry.Record) {
 }
 
 func (g *graph) addInterface(router entry.PartitionID, number uint32) {
-	network := entry.NewPartitionID(entry.PartitionNetwork, number)
-	g.edges[network], g.edges[router] = append(g.edges[network], router), append(g.edges[router], network)
+	if router != g.router {
+		g.finishRouter()
+	}
+	g.router, g.networks = router, append(g.networks, entry.NewPartitionID(entry.PartitionNetwork, number))
+}
+
+func (g *graph) finishRouter() {
+	if slices.ContainsFunc(g.networks, g.isRelevant) {
+		for _, network := range g.networks {
+			g.edges[network], g.edges[g.router] = append(g.edges[network], g.router), append(g.edges[g.router], network)
+		}
+	}
+	g.networks = g.networks[:0]
 }
 
 func (g *graph) addRule(rules entry.PartitionID, remoteGroup uint32, isEgress bool) {
@@ -84,8 +116,8 @@ func (g *graph) addRule(rules entry.PartitionID, remoteGroup uint32, isEgress bo
 	if isEgress {
 		kind = entry.PartitionDestinations
 	}
-	if remoteGroup != 0 {
-		g.edges[rules] = append(g.edges[rules], entry.NewPartitionID(kind, remoteGroup))
+	if remote := entry.NewPartitionID(kind, remoteGroup); remoteGroup != 0 && g.isRelevant(remote) {
+		g.edges[rules] = append(g.edges[rules], remote)
 	}
 }
 

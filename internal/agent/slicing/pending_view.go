@@ -57,26 +57,49 @@ func (v *pendingView) takeBucket(next *Write) {
 	v.buckets[v.nextBucket], v.nextBucket = [2][]entry.Record{}, (v.nextBucket+1)%len(v.buckets)
 }
 
-// cancelEqualRecords returns the net effect of any sequence of changes, whose records are concatenated in first and second.
-func cancelEqualRecords(first, second []entry.Record) (_, _ []entry.Record) {
-	if len(first) > len(second) {
-		second, first = cancelEqualRecords(second, first)
-		return first, second
+// recordFilter is a Bloom filter with one hash function.
+type recordFilter [1024]uint64
+
+func (f *recordFilter) locate(record entry.Record) (word *uint64, bit uint64) {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	hash := ((record.Key+uint64(record.HashAddress()))*goldenRatio + record.Value) * goldenRatio >> 48
+	return &f[hash/64], 1 << (hash % 64)
+}
+
+func (f *recordFilter) add(record entry.Record) {
+	word, bit := f.locate(record)
+	*word |= bit
+}
+
+func (f *recordFilter) mayContain(record entry.Record) bool {
+	word, bit := f.locate(record)
+	return *word&bit != 0
+}
+
+// cancelEqualRecords returns the net effect of any sequence of changes, whose records are concatenated in removed and added.
+func cancelEqualRecords(removed, added []entry.Record) (_, _ []entry.Record) {
+	if len(removed) == 0 || len(added) == 0 {
+		return removed, added
 	}
-	if len(first) == 0 {
-		return first, second
+	// Few records cancel, and a map of all would cost more than their writes.
+	var removedFilter, candidateFilter recordFilter
+	for _, record := range removed {
+		removedFilter.add(record)
 	}
-	counts := make(map[entry.Record]int, len(first))
-	for _, record := range first {
-		counts[record]++
+	counts := map[entry.Record]int{}
+	for _, record := range added {
+		if removedFilter.mayContain(record) {
+			candidateFilter.add(record)
+			counts[record]++
+		}
 	}
 	takeCount := func(record entry.Record) bool {
-		isCounted := counts[record] > 0
+		isCounted := candidateFilter.mayContain(record) && counts[record] > 0
 		if isCounted {
 			counts[record]--
 		}
 		return isCounted
 	}
-	second = slices.DeleteFunc(second, takeCount)
-	return slices.DeleteFunc(first, func(record entry.Record) bool { return !takeCount(record) }), second
+	removed = slices.DeleteFunc(removed, takeCount)
+	return removed, slices.DeleteFunc(added, func(record entry.Record) bool { return removedFilter.mayContain(record) && !takeCount(record) })
 }

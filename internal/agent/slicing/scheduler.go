@@ -58,25 +58,30 @@ func (s *Scheduler) ListInactiveSlots() []uint16 { return slices.Sorted(maps.Key
 // Reset forgets all that is pending, for a caller that writes the whole table.
 func (s *Scheduler) Reset() { *s = Scheduler{SliceSize: s.SliceSize, lastID: s.lastID} }
 
+// MayDefer reports whether Defer can change a write of recordCount records.
+func (s *Scheduler) MayDefer(recordCount int) bool { return s.isLarge(recordCount) || s.IsPending() }
+
 // Defer takes from next the records that can wait, and adds those that no longer can. selectInput is the view after next.
-// It returns false if next is certainly unchanged.
-func (s *Scheduler) Defer(next *Write, selectInput Selector) bool {
-	isLarge := s.isLarge(len(next.Removed) + len(next.Added))
-	if !isLarge && !s.IsPending() {
-		return false
-	}
-	if isLarge || slices.ContainsFunc(next.Removed, affectsReachability) || slices.ContainsFunc(next.Added, affectsReachability) {
-		s.plan(next, readGraph(selectInput))
+func (s *Scheduler) Defer(next *Write, selectInput Selector) {
+	if s.isLarge(len(next.Removed)+len(next.Added)) ||
+		s.IsPending() && (slices.ContainsFunc(next.Removed, affectsReachability) || slices.ContainsFunc(next.Added, affectsReachability)) {
+		s.plan(next, selectInput)
 	}
 	if s.IsPending() {
 		s.distribute(next)
 	}
-	return true
 }
 
 // plan closes the views that an active port reaches, opens new ones, and decides which ports are inactive.
-func (s *Scheduler) plan(next *Write, input *graph) {
-	newPorts := s.takeNewPorts(next)
+func (s *Scheduler) plan(next *Write, selectInput Selector) {
+	counts, relevant := countByPartition(next), partitionSet{}
+	for id := range counts {
+		relevant[id] = false
+	}
+	for id := range s.byPartition {
+		relevant[id] = false
+	}
+	newPorts, input := s.takeNewPorts(next), readGraph(selectInput, relevant)
 	urgent, awaited := s.findCollisions(next), partitionSet{}
 	input.addPublicNetworks(urgent)
 	reached := make(map[uint16]partitionSet, len(newPorts))
@@ -92,25 +97,19 @@ func (s *Scheduler) plan(next *Write, input *graph) {
 			input.addReached(active, slot)
 		}
 	}
-	// A partition that no port explains has another user, such as a gateway.
+	// A partition that no port explains has another user.
 	isUrgent := func(id entry.PartitionID) bool {
 		return !input.permitsSlices || urgent[id] || active[id] || input.partitions[id] && !awaited[id]
-	}
-	var closed []entry.PartitionID
-	for _, view := range slices.Clone(s.views) {
-		if slices.ContainsFunc(view.Partitions, isUrgent) {
-			s.closeView(view, next)
-			closed = append(closed, view.Partitions...)
-		}
-	}
-
-	counts := countByPartition(next)
-	for _, id := range closed {
-		delete(counts, id)
 	}
 	maps.DeleteFunc(counts, func(id entry.PartitionID, _ int) bool {
 		return !isSliceable(id) || isUrgent(id) || s.byPartition[id] != nil
 	})
+	for _, view := range slices.Clone(s.views) {
+		if slices.ContainsFunc(view.Partitions, isUrgent) {
+			s.closeView(view, next)
+		}
+	}
+
 	s.inactivePorts = map[uint16]inactivePort{}
 	slots := slices.Sorted(maps.Keys(newPorts))
 	for _, slot := range slots {

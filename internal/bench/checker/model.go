@@ -113,7 +113,7 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 			}
 		}
 		for _, candidate := range resource.Gateway.ListCandidates() {
-			touch(entry.PartitionLocalPorts, candidate.Hypervisor)
+			touch(entry.PartitionLocalPorts, candidate.Hypervisor).fragment.recordLocalPort(event, localPort{context: entry.PortNetwork{Slot: candidate.Slot}, roots: []*fragment{router.fragment}})
 			m.changedViews = append(m.changedViews, candidate.Hypervisor)
 		}
 	case *intent.Port:
@@ -133,7 +133,7 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 		}
 		for _, hypervisor := range [...]uint32{resource.Hypervisor, resource.Target.Hypervisor} {
 			if hypervisor != 0 {
-				m.recordLocalPort(touch(entry.PartitionLocalPorts, hypervisor).fragment, event, resource, resource.GetSlot(hypervisor))
+				touch(entry.PartitionLocalPorts, hypervisor).fragment.recordLocalPort(event, m.newLocalPort(resource, hypervisor))
 				m.changedViews = append(m.changedViews, hypervisor)
 			}
 		}

@@ -20,23 +20,14 @@ type edgeEvent struct {
 }
 
 // localPort is one form of a port on one hypervisor. roots has the fragments that it needs directly.
+// A gateway is a port without a network, which is never inactive.
 type localPort struct {
 	context entry.PortNetwork
 	roots   []*fragment
 	span
 }
 
-// recordLocalPort follows an event of port, which has slot on the hypervisor of local.
-func (m *tenantModel) recordLocalPort(local *fragment, event resourceEvent, port *intent.Port, slot uint16) {
-	if event.removed {
-		for index, known := range slices.Backward(local.ports) {
-			if known.context.Slot == slot && known.end == lastStep && known.first < event.step {
-				local.ports[index].end = event.step
-				break
-			}
-		}
-		return
-	}
+func (m *tenantModel) newLocalPort(port *intent.Port, hypervisor uint32) localPort {
 	roots := append(make([]*fragment, 0, 1+len(port.Groups)), m.getPartition(entry.PartitionNetwork, port.Network).fragment)
 	if port.IsInProvider {
 		roots = append(roots, m.getPartition(entry.PartitionPublicAddresses, port.Network).fragment)
@@ -44,7 +35,22 @@ func (m *tenantModel) recordLocalPort(local *fragment, event resourceEvent, port
 	for _, group := range port.Groups {
 		roots = append(roots, m.getPartition(entry.PartitionRules, group.Number).fragment)
 	}
-	local.ports = append(local.ports, localPort{entry.PortNetwork{Slot: slot, Network: port.Network, Tenant: port.Tenant}, roots, span{event.step, lastStep}})
+	return localPort{context: entry.PortNetwork{Slot: port.GetSlot(hypervisor), Network: port.Network, Tenant: port.Tenant}, roots: roots}
+}
+
+// recordLocalPort starts or ends the span of port.
+func (f *fragment) recordLocalPort(event resourceEvent, port localPort) {
+	if !event.removed {
+		port.span = span{event.step, lastStep}
+		f.ports = append(f.ports, port)
+		return
+	}
+	for index, known := range slices.Backward(f.ports) {
+		if known.context.Slot == port.context.Slot && known.end == lastStep && known.first < event.step {
+			f.ports[index].end = event.step
+			return
+		}
+	}
 }
 
 // recordEdges takes the net changes of the references at now. A router's networks reach each other.
@@ -218,8 +224,8 @@ func (p *pendingViews) updateInactivePorts(batch *history.Batch, older, newer st
 			continue
 		}
 		earlier, wasInactive := former[slot]
-		if _, existed := previousPorts[slot]; existed && !wasInactive {
-			p.report(KindWrongTable, "%s deferred flows at version %d that its active port in slot %d needs", p.hypervisor, batch.Version, slot)
+		if _, existed := previousPorts[slot]; existed && !wasInactive || port.context.Network == 0 {
+			p.report(KindWrongTable, "%s deferred flows at version %d that its active port or gateway in slot %d needs", p.hypervisor, batch.Version, slot)
 		}
 		if wasInactive {
 			port.first = earlier.first
