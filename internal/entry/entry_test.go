@@ -40,7 +40,7 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindPortGroup, Entry.PortGroup, PortGroup{MaxSlot, MaxGroupsPerPort - 1, number})
 	checkRoundTrip(t, KindHost, Entry.Host, Host{}, Host{ip, true, false}, Host{ip, true, true})
 	checkRoundTrip(t, KindTunnelPeers, Entry.TunnelPeers, TunnelPeers{}, TunnelPeers{Prefix{ip, 32}})
-	checkRoundTrip(t, KindPortZone, Entry.PortZone, PortZone{MaxSlot, false, true, false, true}, PortZone{MaxSlot, true, false, true, false})
+	checkRoundTrip(t, KindPortZone, Entry.PortZone, PortZone{MaxSlot, false, true, false, true, true}, PortZone{MaxSlot, true, false, true, false, false})
 	checkRoundTrip(t, KindDomainNetwork, Entry.DomainNetwork, DomainNetwork{MaxNetwork})
 	checkRoundTrip(t, KindDomainPrefix, Entry.DomainPrefix, DomainPrefix{}, DomainPrefix{Prefix{ip, 32}, MaxNetwork})
 	checkRoundTrip(t, KindDHCPServer, Entry.DHCPServer, DHCPServer{number, 65535})

@@ -96,7 +96,7 @@ type IPv6Member struct {
 
 // Encode returns the entry.
 func (m IPv6Member) Encode() Entry {
-	return newWideEntry(KindIPv6Member, encodeBool(m.IsInProvider), m.IP, uint64(m.GroupIndex)<<32|uint64(m.Tenant), IPv6{})
+	return newWideEntry(KindIPv6Member, getKeyTenant(m.Tenant, m.GroupIndex)<<1|encodeBool(m.IsInProvider), m.IP, uint64(m.GroupIndex)<<32|uint64(m.Tenant), IPv6{})
 }
 
 // IPv6Member decodes an entry of KindIPv6Member.
@@ -150,7 +150,7 @@ func (e Entry) IPv6Source() IPv6Source {
 // IPv6VirtualPrefix, in PartitionNetwork, is VirtualPrefix for an IPv6 prefix.
 type IPv6VirtualPrefix struct {
 	Prefix IPv6Prefix
-	// Tenant is that of the network, and so of every port with pairs.
+	// Tenant is that of the network.
 	Tenant uint32
 }
 

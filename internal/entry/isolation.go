@@ -61,16 +61,18 @@ type PortZone struct {
 	IsInProvider bool
 	// HasVersion4Flows is set from feature version 4: a further meter limits the port's ARP.
 	HasVersion4Flows bool
+	// IsUnrestricted lets a port with IsForeign receive for other IPs than its own, from feature version 5.
+	IsUnrestricted bool
 }
 
 // Encode returns the entry.
 func (p PortZone) Encode() Entry {
-	return newExtendedEntry(KindPortZone, uint64(p.Slot), encodeBool(p.HasVersion4Flows)<<3|encodeBool(p.IsInProvider)<<2|encodeBool(p.IsForeign)<<1|encodeBool(p.HasMeter))
+	return newExtendedEntry(KindPortZone, uint64(p.Slot), encodeBool(p.IsUnrestricted)<<4|encodeBool(p.HasVersion4Flows)<<3|encodeBool(p.IsInProvider)<<2|encodeBool(p.IsForeign)<<1|encodeBool(p.HasMeter))
 }
 
 // PortZone decodes an entry of KindPortZone.
 func (e Entry) PortZone() PortZone {
-	return PortZone{uint16(e.Key), e.Value&1 == 1, e.Value>>1&1 == 1, e.Value>>2&1 == 1, e.Value>>3 == 1}
+	return PortZone{uint16(e.Key), e.Value&1 == 1, e.Value>>1&1 == 1, e.Value>>2&1 == 1, e.Value>>3&1 == 1, e.Value>>4 == 1}
 }
 
 // DomainNetwork says that Network is in the routing domain of the partition's router.

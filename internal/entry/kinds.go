@@ -72,9 +72,11 @@ const (
 	KindPortMetadata     Kind = 0x1d
 	KindMetadataSource   Kind = 0x1e
 	KindMetadataIdentity Kind = 0x1f
+	KindHostTenant       Kind = 0x20
+	KindDomainTenant     Kind = 0x21
 
 	firstEscapedKind Kind = 0x10
-	escapedKindLimit Kind = 0x20
+	escapedKindLimit Kind = 0x22
 )
 
 // The wide kinds are escaped too. Their keys include an IPv6 address, and from firstWideValueKind on so do their values.
@@ -368,6 +370,9 @@ type Conjunction struct {
 
 // Encode returns the entry.
 func (c Conjunction) Encode() Entry {
+	if IsSharedIndex(c.GroupIndex) {
+		c.Tenant = 0 // Two groups then have equal values exactly if their members' flows can have equal keys.
+	}
 	return newEntry(KindConjunction, 0, uint64(c.GroupIndex)<<32|uint64(c.Tenant))
 }
 
@@ -392,12 +397,20 @@ type Member struct {
 // Encode returns the entry.
 func (m Member) Encode() Entry {
 	hasVersion4Flows := m.HasVersion4Flows && m.GroupIndex >= GroupBlockSize
-	return newEntry(KindMember, uint64(m.Network)<<34|encodeBool(m.IsScoped)<<33|encodeBool(m.IsInProvider)<<32|uint64(m.IP), encodeBool(hasVersion4Flows)<<48|uint64(m.GroupIndex)<<32|uint64(m.Tenant))
+	scope := uint64(m.Network)
+	if !m.IsInProvider {
+		scope = getKeyTenant(m.Tenant, m.GroupIndex)
+	}
+	return newEntry(KindMember, scope<<34|encodeBool(m.IsScoped)<<33|encodeBool(m.IsInProvider)<<32|uint64(m.IP), encodeBool(hasVersion4Flows)<<48|uint64(m.GroupIndex)<<32|uint64(m.Tenant))
 }
 
 // Member decodes an entry of KindMember.
 func (e Entry) Member() Member {
-	return Member{IP(e.Key), uint32(e.Value), uint16(e.Value >> 32), e.Value>>48 == 1, e.Key>>32&1 == 1, e.Key>>33&1 == 1, uint32(e.Key>>34) & MaxNetwork}
+	member := Member{IP(e.Key), uint32(e.Value), uint16(e.Value >> 32), e.Value>>48 == 1, e.Key>>32&1 == 1, e.Key>>33&1 == 1, 0}
+	if member.IsInProvider {
+		member.Network = uint32(e.Key>>34) & MaxNetwork
+	}
+	return member
 }
 
 func newPortEntry(kind Kind, slot uint16, key, value uint64) Entry {
@@ -474,7 +487,7 @@ type PortIP struct {
 	MAC  MAC
 	// IsSecondary is set, from feature version 3, on all but the port's first IP, which DHCP offers.
 	IsSecondary bool
-	// IsForeign equals that of the port's PortZone.
+	// IsForeign is set if the port's PortZone has IsForeign, but not IsUnrestricted.
 	IsForeign bool
 	// AliasNetwork is the port's network if it has a PortAlias, and otherwise 0.
 	AliasNetwork uint32

@@ -34,6 +34,8 @@ const (
 	OptionShortPath PipelineOptions = 1 << 57
 	// OptionMarksConjoined compares the owners of a connection by one conjunction.
 	OptionMarksConjoined PipelineOptions = 1 << 58
+	// OptionNetworkTenantsNamed takes the tenant of a remote address from a HostTenant or a DomainTenant.
+	OptionNetworkTenantsNamed PipelineOptions = 1 << 40
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
@@ -42,6 +44,7 @@ const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOver
 	OptionPriorityTagsRemoved |
 	OptionPublicAddressesOmitted |
 	OptionOtherDHCPForwarded |
+	OptionNetworkTenantsNamed |
 	OptionUnfilteredPortsTracked |
 	OptionGateways |
 	OptionPeerOwnersCarried

@@ -50,3 +50,6 @@ func (r GuestRoute) Encode() Entry {
 func (e Entry) GuestRoute() GuestRoute {
 	return GuestRoute{decodePrefix(e.Key), IP(e.Value), e.Value>>32&1 == 1, e.Value>>33 == 1}
 }
+
+// OnLinkNextHop, as the NextHop of a GuestRoute, says that a guest resolves the destination itself. Floating IPs do not use such a route.
+const OnLinkNextHop IP = 1<<32 - 1

@@ -58,7 +58,7 @@ var features = []*feature{
 	&gatewayFeature, &localGatewayFeature,
 	&peerOwnerFeature,
 	&publicAddressFeature,
-	&metadataFeature, &portLimitFeature,
+	&metadataFeature, &portLimitFeature, &sharingFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

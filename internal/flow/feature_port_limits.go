@@ -42,7 +42,10 @@ var portLimitFeature = feature{
 		entry.KindPortDisabled: {
 			func(record entry.Record) flowList {
 				slot := uint64(record.PortDisabled().Slot)
-				return flowList{newFlow(shapePortDisabled, slot, uint64(TablePortSecurity), 0), newFlow(shapePortDisabled, slot, uint64(TableOutput), 0)}
+				// A packet for the port must leave no connection in its zone. Those of the agent enter at TableOutput.
+				return flowList{
+					newFlow(shapePortDisabled, slot, uint64(TablePortSecurity), 0), newFlow(shapePortDisabled, slot, uint64(TablePortContext), 0), newFlow(shapePortDisabled, slot, uint64(TableOutput), 0),
+				}
 			},
 			func(record entry.Record, names Names) string {
 				return names.Port(record.PortDisabled().Slot) + ": is disabled"

@@ -73,7 +73,7 @@ var publicAddressFeature = feature{
 			network, member := operands>>40, entry.Entry{Key: operands & (1<<32 - 1), Value: value}.Member()
 			rule := expandMember(Table(operands>>32), uint32(group), member)
 			tenant := &rule.Matches[slices.IndexFunc(rule.Matches, func(match Match) bool { return match.Field == RegisterTenant })]
-			*tenant = matchMasked(RegisterTenant, min(network, 1)<<onLinkShift|uint64(member.Tenant), 1<<onLinkShift|1<<outsideTenantShift-1)
+			*tenant = matchMasked(RegisterTenant, min(network, 1)<<onLinkShift|uint64(member.Tenant), 1<<onLinkShift|getTenantMask(member))
 			if network != 0 {
 				rule.Matches = append(rule.Matches, matchExact(RegisterNetwork, network))
 			}

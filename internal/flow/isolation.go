@@ -129,8 +129,10 @@ func AppendPortZone(flows []Flow, zone entry.PortZone) []Flow {
 		flows = append(flows, newFlow(shapePortBroadcast, uint64(zone.Slot), 0, 0), newFlow(shapePortAnnouncement, uint64(zone.Slot), 0, 0))
 	}
 	if zone.IsForeign {
-		flows = append(flows, newFlow(shapeForeignReceiver, uint64(zone.Slot), 0, 0), newFlow(shapeForeignRules, uint64(zone.Slot), 0, 0),
-			newFlow(shapeForeignOwnerless, uint64(zone.Slot), 0, 0))
+		if !zone.IsUnrestricted {
+			flows = append(flows, newFlow(shapeForeignReceiver, uint64(zone.Slot), 0, 0))
+		}
+		flows = append(flows, newFlow(shapeForeignRules, uint64(zone.Slot), 0, 0), newFlow(shapeForeignOwnerless, uint64(zone.Slot), 0, 0))
 	} else if zone.IsInProvider {
 		flows = append(flows, newFlow(shapeForeignOwnerless, uint64(zone.Slot), 0, 1))
 	}

@@ -145,6 +145,8 @@ const (
 	shapePortDisabled
 	shapeEgressLimit
 	shapeIngressLimit
+	shapeHostTenant
+	shapeDomainTenant
 )
 
 // The wide shapes. Those from wideShapeLimit on are in unpacked_flags.go.
@@ -293,7 +295,7 @@ func AppendMember(flows []Flow, group uint32, egress bool, member entry.Member) 
 
 // NewConjunction admits connections that satisfy both clauses of group's conjunction.
 func NewConjunction(group uint32, egress bool, conjunction entry.Conjunction) Flow {
-	return newFlow(shapeConjunction, packWords(uint32(conjunction.GroupIndex), group), uint64(getRuleTable(egress)), 0)
+	return newFlow(shapeConjunction, packWords(uint32(min(conjunction.GroupIndex, entry.MaxGroupIndex)), group), uint64(getRuleTable(egress)), 0)
 }
 
 func getRuleTable(egress bool) Table {
@@ -450,7 +452,7 @@ func expandRoute(router uint64, route entry.Route) Rule {
 func expandMember(table Table, group uint32, member entry.Member) Rule {
 	matches := []Match{matchValid, matchExact(getRemoteField(table), uint64(member.IP)), matchIPv4, matchExact(RegisterTenant, uint64(member.Tenant))}
 	if member.IsInProvider {
-		matches[len(matches)-1].Mask = getLowMask(outsideTenantShift)
+		matches[len(matches)-1].Mask = Bits{Low: getTenantMask(member)}
 	}
 	index, blockMask := splitGroupIndex(member.GroupIndex, member.HasVersion4Flows)
 	return Rule{table, priorityConjunctionBase + index, appendRuleContext(matches, blockMask), []Action{Conjunction{group, 1, 2}}}

@@ -236,6 +236,9 @@ func (t *transaction) countTunnelChanges(hypervisorCount int) int {
 // boundViewChanges is an upper bound of the results of measureViewChanges that
 // reads only the tenants' usage. It admits all ordinary changes.
 func (t *transaction) boundViewChanges() (bound int) {
+	if t.affectsOtherTenants() {
+		return math.MaxInt / 2
+	}
 	hypervisorCount := t.CountResources(KindHypervisor) + len(t.byKind[KindHypervisor]) // These may have been deleted.
 	for i := range t.tenantChanges {
 		change := &t.tenantChanges[i]

@@ -33,6 +33,11 @@ func (f *Footprint) hasResource(form Resource) bool {
 	if gateway := getGateway(form); gateway != nil {
 		_, hasHostTenant = f.tenants[gateway.NetworkTenant]
 	}
+	for tenant := range scanAttachedTenants(form) {
+		if _, found := f.tenants[tenant]; found {
+			return true
+		}
+	}
 	return hasName || hasTenant || hasHostTenant
 }
 

@@ -140,6 +140,7 @@ func (p *parser) parseNetwork(source *holdfastv1.Network) *Network {
 	if network.IsShared {
 		p.beginExtension("shared", true)
 	}
+	p.parseTrustedTenants(source, network)
 	return network
 }
 
@@ -148,6 +149,7 @@ func (n *Network) export(s *Snapshot) *holdfastv1.Resource {
 	network.Mtu, network.Subnets = uint32(n.MTU), n.exportSubnets()
 	network.Cidrs = mergeFamilies(convertItems(n.CIDRs, entry.Prefix.String), &n.GetIPv6().CIDRs, entry.IPv6Prefix.String)
 	n.exportMetadataService(network)
+	network.TrustedTenants = slices.Clone(n.TrustedTenants)
 	return &holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: network}}
 }
 
@@ -189,6 +191,9 @@ func (t *transaction) refreshNetworkReferrers(current *operation) *Error {
 		if err := t.refreshReferrers(network, KindPort, "shared", "false"); err != nil {
 			return err
 		}
+	}
+	if err := t.refreshFormerlyTrusted(network, old); err != nil {
+		return err
 	}
 	if err := t.refreshGatewayMTUs(network, old); err != nil {
 		return err

@@ -349,7 +349,7 @@ func (p *Port) addToIndexes(t *transaction, current *operation) *Error {
 		return err
 	}
 	for i := range groups {
-		if _, err := checkReference[*SecurityGroup](t, newElementField("security_groups", i, ""), &groups[i], p.Tenant); err != nil {
+		if err := t.checkGroupReference(newElementField("security_groups", i, ""), &groups[i], p.Tenant); err != nil {
 			return err
 		}
 	}

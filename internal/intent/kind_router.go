@@ -48,6 +48,8 @@ type Router struct {
 	IPv6 *RouterIPv6
 	// Gateway may be nil.
 	Gateway *Gateway
+	// NetworkTenants has a copy of the Tenant of each interface's network. It is nil if all are the router's.
+	NetworkTenants []uint32
 }
 
 func scanRouterTargets(resource Resource, yield func(Kind, uint32) bool) {
@@ -86,11 +88,19 @@ func (r *Router) visitFields(v fieldVisitor) {
 	}
 	v.visitRoutes(&r.ConnectedRoutes, true)
 	v.visitRoutes(&r.StaticRoutes, false)
-	if hasExtension(v, &r.IPv6, r.IPv6 != nil || r.Gateway != nil) {
+	if hasExtension(v, &r.IPv6, r.IPv6 != nil || r.Gateway != nil || r.NetworkTenants != nil) {
 		r.visitIPv6(v)
 	}
-	if hasExtension(v, &r.Gateway, r.Gateway != nil) && visitPresence(v, &r.Gateway) {
+	if hasExtension(v, &r.Gateway, r.Gateway != nil || r.NetworkTenants != nil) && visitPresence(v, &r.Gateway) {
 		r.Gateway.visitFields(v)
+	}
+	if hasExtension(v, &r.NetworkTenants, r.NetworkTenants != nil) {
+		if v.isDecoding() {
+			r.NetworkTenants = make([]uint32, len(r.Interfaces))
+		}
+		for i := range r.NetworkTenants {
+			visitVarint(v, &r.NetworkTenants[i])
+		}
 	}
 }
 
@@ -183,7 +193,7 @@ func (r *Router) copyTargetValues(references []reference) {
 }
 
 func (r *Router) countEntries() int {
-	return 5*len(r.Interfaces) + 2*len(r.ConnectedRoutes) + len(r.StaticRoutes) + r.GetIPv6().countEntries() + r.Gateway.countEntries()
+	return len(r.NetworkTenants) + 5*len(r.Interfaces) + 2*len(r.ConnectedRoutes) + len(r.StaticRoutes) + r.GetIPv6().countEntries() + r.Gateway.countEntries()
 }
 
 func (r *Router) changesDependencies(other Resource) bool {
@@ -206,8 +216,11 @@ func (r *Router) listIndexKeys(keys *keyList, _ Resource, retained retainedKeys)
 }
 
 func (r *Router) addToIndexes(t *transaction, current *operation) *Error {
-	// With another tenant, addInterfaces rejects the first retained interface before it writes a key.
-	if old, _ := current.Old.(*Router); current.retained.addresses && r.Tenant == old.Tenant {
+	if err := t.assignNetworkTenants(r, current); err != nil {
+		return err
+	}
+	// Before FeatureVersion5, addInterfaces rejects the first retained interface of another tenant before it writes a key.
+	if old, _ := current.Old.(*Router); current.retained.addresses && (r.Tenant == old.Tenant || t.GetFeatureVersion() >= FeatureVersion5) {
 		r.ConnectedRoutes = old.ConnectedRoutes
 		if r.IPv6 != nil {
 			r.IPv6.ConnectedRoutes = old.GetIPv6().ConnectedRoutes
@@ -283,7 +296,11 @@ func (t *transaction) addInterfaces(router *Router, current *operation) *Error {
 
 func (t *transaction) addInterface(router *Router, index int, current *operation, connected map[networkFamily]bool) *Error {
 	path, attachment, source := newElementField("interfaces", index, "network"), &router.Interfaces[index], current.source.GetRouter().Interfaces[index]
-	network, err := checkReference[*Network](t, path, &current.references[index], router.Tenant)
+	tenant := router.Tenant
+	if router.NetworkTenants != nil {
+		tenant = router.NetworkTenants[index]
+	}
+	network, err := checkReference[*Network](t, path, &current.references[index], tenant)
 	if err != nil {
 		return err
 	}

@@ -212,7 +212,7 @@ func (r *SecurityRule) addToIndexes(t *transaction, current *operation) *Error {
 	if remote.id == "" {
 		return nil
 	}
-	if _, err := checkReference[*SecurityGroup](t, field{name: "remote_group"}, remote, r.Tenant); err != nil {
+	if err := t.checkGroupReference(field{name: "remote_group"}, remote, r.Tenant); err != nil {
 		return err
 	}
 	t.putKey(tableRemoteRules, newNameKey(r.RemoteGroup.Number, r.ID), nil)

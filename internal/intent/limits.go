@@ -16,6 +16,7 @@ const (
 	MaxPortsPerHypervisor  = entry.MaxSlot
 	MaxGroupsPerTenant     = entry.MaxGroupIndex
 	MaxAddressPairs        = 256
+	MaxTrustedTenants      = 64
 	MaxDNSServers          = 8
 	MaxDHCPRoutes          = 24
 	MaxDHCPRouteBytes      = 360 // They fit into a reply of 576 bytes with all other options.

@@ -49,6 +49,16 @@ func (m model) getTenant(name string) string {
 	return resource.GetNetwork().GetTenant() + resource.GetSecurityGroup().GetTenant() + resource.GetRouter().GetTenant()
 }
 
+func (m model) mayNameGroup(tenant, id string) bool {
+	group := m["security_group/"+id].GetSecurityGroup()
+	return group.GetTenant() == tenant || group.GetShared()
+}
+
+func (m model) isTrusted(tenant, id string) bool {
+	network := m["network/"+id].GetNetwork()
+	return network.GetTenant() == tenant || slices.Contains(network.GetTrustedTenants(), tenant) || slices.Contains(network.GetTrustedTenants(), "*")
+}
+
 func (m model) isProvider(network string) bool {
 	return m["network/"+network].GetNetwork().GetProvider() != nil
 }
@@ -139,29 +149,29 @@ func (m model) isValid() bool {
 			}
 		case *holdfastv1.Resource_SecurityRule:
 			remote := kind.SecurityRule.RemoteGroup
-			check(tenant != "" && (remote == "" || m.getTenant("security_group/"+remote) == tenant))
+			check(tenant != "" && (remote == "" || m.mayNameGroup(tenant, remote)))
 		case *holdfastv1.Resource_Port:
 			port := kind.Port
 			check(tenant != "" && (port.Hypervisor == "" || m["hypervisor/"+port.Hypervisor] != nil))
 			network := m["network/"+port.Network].GetNetwork()
-			check(tenant == network.GetTenant() || network.GetShared() && !port.PortSecurityDisabled && len(port.AllowedAddressPairs) == 0)
+			check(m.isTrusted(tenant, port.Network) || network.GetShared() && !port.PortSecurityDisabled && len(port.AllowedAddressPairs) == 0)
 			check(port.MigrationTarget == "" || m["hypervisor/"+port.MigrationTarget] != nil)
 			claim(port.Network, port.Mac)
 			for _, ip := range port.Ips {
 				claim(port.Network, ip)
-				check(tenant == network.GetTenant() || !isNextHop(port.Network, ip))
-				check(tenant == network.GetTenant() || !m.isUsedByOwner(port.Network, ip))
+				check(m.isTrusted(tenant, port.Network) || !isNextHop(port.Network, ip))
+				check(m.isTrusted(tenant, port.Network) || !m.isUsedByOwner(port.Network, ip))
 				check(containsAddress(getCIDRs(port.Network), ip))
 			}
 			for _, group := range port.SecurityGroups {
-				check(m.getTenant("security_group/"+group) == tenant)
+				check(m.mayNameGroup(tenant, group))
 			}
 		case *holdfastv1.Resource_Router:
 			var cidrs, networks []string
 			for _, attachment := range kind.Router.Interfaces {
 				claim(attachment.Network, attachment.Ip)
 				check(!m.isProvider(attachment.Network))
-				check(m.getTenant("network/"+attachment.Network) == tenant && containsAddress(getCIDRs(attachment.Network), attachment.Ip))
+				check(m.isTrusted(tenant, attachment.Network) && containsAddress(getCIDRs(attachment.Network), attachment.Ip))
 				if !slices.Contains(networks, attachment.Network) {
 					claim(attachment.Network, attachment.Mac)
 					claim(attachment.Network, "router")

@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -11,6 +12,9 @@ import (
 
 // minMTU is the size of a packet that every IPv4 host must accept.
 const minMTU = 576
+
+// onLinkText is the API's next_hop for entry.OnLinkNextHop.
+const onLinkText = "0.0.0.0"
 
 // DHCP is the resolved form of a network's DHCP options. Zero means that a field was not set.
 type DHCP struct {
@@ -69,7 +73,15 @@ func (p *parser) parseDHCP(fieldPath string, source *holdfastv1.DHCP, network *N
 				p.rejectValue(path, text, "already has the next hop %s", earlier.NextHop)
 			}
 		}
-		nextHop := p.parseNextHop(newElementField(fieldPath+".routes", i, "next_hop"), source.Routes[i].GetNextHop(), network)
+		path, nextHop := newElementField(fieldPath+".routes", i, "next_hop"), entry.OnLinkNextHop
+		if text := source.Routes[i].GetNextHop(); text == onLinkText {
+			p.beginExtensionOf(FeatureVersion5, path.String(), text)
+			if destination.Length == 0 {
+				p.rejectValue(path, text, "must not be the next hop of 0.0.0.0/0")
+			}
+		} else {
+			nextHop = p.parseNextHop(path, text, network)
+		}
 		dhcp.Routes = append(dhcp.Routes, entry.GuestRoute{Destination: destination, NextHop: nextHop})
 	}
 	return dhcp
@@ -89,20 +101,25 @@ func (p *parser) parseMTU(path field, mtu uint32, networkMTU uint16) uint16 {
 func (p *parser) parseNextHop(path field, text string, network *Network) entry.IP {
 	ip := p.parseIP(path, text)
 	if cidr, found := network.findCIDR(ip); !found {
-		p.rejectValue(path, text, "is outside the cidrs of the network")
+		p.requireFeature(FeatureVersion5, path, text)
+		p.err = cmp.Or(p.err, checkUsableIP(path, ip))
 	} else if role := getReservedRole(cidr, ip); role != "" {
 		p.rejectValue(path, text, "is the %s of %s", role, cidr)
 	}
 	return ip
 }
 
-// countRouteBytes returns a bound for the routes of a DHCP reply: those of dhcp, one to the next hops in each CIDR, and two to the agent's services.
+// countRouteBytes returns a bound for the routes of a DHCP reply: those of dhcp, one to the next hops in each CIDR and to each other next hop, and two to the agent's services.
 func (n *Network) countRouteBytes(dhcp *DHCP) int {
 	const hostRouteBytes = 9
 	byteCount, cidrs := 2*hostRouteBytes, map[entry.Prefix]bool{}
 	for _, route := range dhcp.ListRoutes() {
-		cidr, _ := n.findCIDR(route.NextHop)
-		byteCount, cidrs[cidr] = byteCount+5+int(route.Destination.Length+7)/8, true
+		byteCount += 5 + int(route.Destination.Length+7)/8
+		if cidr, found := n.findCIDR(route.NextHop); found {
+			cidrs[cidr] = true
+		} else if route.NextHop != entry.OnLinkNextHop {
+			cidrs[entry.Prefix{IP: route.NextHop, Length: 32}] = true
+		}
 	}
 	return byteCount + len(cidrs)*hostRouteBytes
 }
@@ -133,7 +150,7 @@ func (n *Network) checkNextHop(path field, address netip.Addr) *Error {
 func (t *transaction) checkNextHopOwners(network *Network) *Error {
 	for _, nextHop := range network.listNextHops() {
 		kind, id := t.GetAddressOwner(network.Number, nextHop.address)
-		if kind == KindFloatingIP || kind == KindRouter && network.Provider != nil || kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 {
+		if kind == KindFloatingIP || kind == KindRouter && network.Provider != nil || kind == KindPort && t.isUntrustedPort(t.FindResource(kind, id)) {
 			return newConflict(nextHop.path.String(), nextHop.address, "is used by %s %q, but must not be a floating IP or a gateway, or belong to another tenant", kind, id)
 		}
 	}
@@ -153,7 +170,11 @@ func (d *DHCP) export() *holdfastv1.DHCP {
 		exported.DnsServers = append(exported.DnsServers, server.String())
 	}
 	for _, route := range d.Routes {
-		exported.Routes = append(exported.Routes, &holdfastv1.Route{Destination: route.Destination.String(), NextHop: route.NextHop.String()})
+		nextHop := route.NextHop.String()
+		if route.NextHop == entry.OnLinkNextHop {
+			nextHop = onLinkText
+		}
+		exported.Routes = append(exported.Routes, &holdfastv1.Route{Destination: route.Destination.String(), NextHop: nextHop})
 	}
 	return exported
 }

@@ -20,6 +20,7 @@ type NetworkLayout struct {
 	// IPv6 is nil without an IPv6 CIDR. The network's other lists have only IPv4.
 	IPv6 *NetworkIPv6
 	MetadataService
+	TrustedTenants []string
 }
 
 // Subnet replaces the network's DHCP for one of its CIDRs. A nil DHCP disables it there.
@@ -29,7 +30,7 @@ type Subnet struct {
 }
 
 func (l *NetworkLayout) hasLayout() bool {
-	return l.MTU != 0 || len(l.Subnets) > 0 || l.IPv6 != nil || l.HasMetadata
+	return l.MTU != 0 || len(l.Subnets) > 0 || l.IPv6 != nil || l.HasMetadata || len(l.TrustedTenants) > 0
 }
 
 func (l *NetworkLayout) visitFields(v fieldVisitor) {
@@ -38,6 +39,9 @@ func (l *NetworkLayout) visitFields(v fieldVisitor) {
 		l.IPv6.visitFields(v)
 	}
 	l.visitMetadataFields(v)
+	for i := range visitLength(v, &l.TrustedTenants) {
+		v.visitString(&l.TrustedTenants[i])
+	}
 	for i := range visitLength(v, &l.Subnets) {
 		v.visitPrefix(&l.Subnets[i].CIDR)
 		if visitPresence(v, &l.Subnets[i].DHCP) {

@@ -19,13 +19,13 @@ func newSubnetNetwork(mtu uint32, dhcp *holdfastv1.DHCP, subnets ...*holdfastv1.
 func TestInvalidSubnetsAreNamed(t *testing.T) {
 	state := newServiceState(t, intent.FeatureVersion5)
 	for expected, network := range map[string]*holdfastv1.Network{
-		`mtu "575": must be from 576`:                              newSubnetNetwork(575, nil),
-		`mtu "65536": must be from 576`:                            newSubnetNetwork(65536, nil),
-		`dhcp.mtu "1401": exceeds the network's mtu of 1400`:       newSubnetNetwork(1400, &holdfastv1.DHCP{Mtu: 1401}),
-		`subnets[0].dhcp.mtu "1401": exceeds`:                      newSubnetNetwork(1400, nil, &holdfastv1.Subnet{Cidr: firstCIDR, Dhcp: &holdfastv1.DHCP{Mtu: 1401}}),
-		`subnets[0].cidr "10.0.0.0/25": is not one of the cidrs`:   newSubnetNetwork(0, nil, &holdfastv1.Subnet{Cidr: "10.0.0.0/25"}),
-		`subnets[1].cidr "10.0.0.0/24": already has a subnet`:      newSubnetNetwork(0, nil, &holdfastv1.Subnet{Cidr: firstCIDR}, &holdfastv1.Subnet{Cidr: firstCIDR}),
-		`subnets[0].dhcp.gateway "10.0.2.1": is outside the cidrs`: newSubnetNetwork(0, nil, &holdfastv1.Subnet{Cidr: firstCIDR, Dhcp: &holdfastv1.DHCP{Gateway: "10.0.2.1"}}),
+		`mtu "575": must be from 576`:                            newSubnetNetwork(575, nil),
+		`mtu "65536": must be from 576`:                          newSubnetNetwork(65536, nil),
+		`dhcp.mtu "1401": exceeds the network's mtu of 1400`:     newSubnetNetwork(1400, &holdfastv1.DHCP{Mtu: 1401}),
+		`subnets[0].dhcp.mtu "1401": exceeds`:                    newSubnetNetwork(1400, nil, &holdfastv1.Subnet{Cidr: firstCIDR, Dhcp: &holdfastv1.DHCP{Mtu: 1401}}),
+		`subnets[0].cidr "10.0.0.0/25": is not one of the cidrs`: newSubnetNetwork(0, nil, &holdfastv1.Subnet{Cidr: "10.0.0.0/25"}),
+		`subnets[1].cidr "10.0.0.0/24": already has a subnet`:    newSubnetNetwork(0, nil, &holdfastv1.Subnet{Cidr: firstCIDR}, &holdfastv1.Subnet{Cidr: firstCIDR}),
+		`subnets[0].dhcp.gateway "10.0.1.255": is the broadcast`: newSubnetNetwork(0, nil, &holdfastv1.Subnet{Cidr: firstCIDR, Dhcp: &holdfastv1.DHCP{Gateway: "10.0.1.255"}}),
 	} {
 		require.ErrorContains(t, putResources(state, network), expected)
 	}

@@ -23,7 +23,7 @@ func newInterfaceMACKey(network uint32, mac entry.MAC) []byte {
 func (t *transaction) claimPortMAC(port *Port, network *Network, current *operation) *Error {
 	stated, getText := port.GetInterfaceMAC(), func() string { return current.source.GetPort().Mac }
 	port.MAC, port.InterfaceMAC = stated, 0
-	if port.IsInProvider && port.IsForeign() {
+	if port.HasPublicAddresses() {
 		port.MAC, port.InterfaceMAC = selectAlias(port, current.Old), stated
 	}
 	if network.Provider != nil {

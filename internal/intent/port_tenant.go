@@ -14,15 +14,18 @@ func getHostTenant(form Resource) uint32 {
 // IsForeign reports whether p is in another tenant's network.
 func (p *Port) IsForeign() bool { return getHostTenant(p) != 0 }
 
-// HasPublicAddresses reports whether p is in another tenant's provider network.
-func (p *Port) HasPublicAddresses() bool { return p.IsInProvider && p.IsForeign() }
+// IsRestricted reports whether p is foreign, and uses only its own addresses. Any other foreign port has a trusted tenant.
+func (p *Port) IsRestricted() bool { return p.IsForeign() && !p.IsSecurityDisabled && !p.HasPairs() }
+
+// HasPublicAddresses reports whether p is a restricted port of a provider network.
+func (p *Port) HasPublicAddresses() bool { return p.IsInProvider && p.IsRestricted() }
 
 // NeedsPublicAddresses reports whether p could claim addresses of others in a provider network, so that its switch must know them.
 func (p *Port) NeedsPublicAddresses() bool { return p.IsInProvider && p.countPairEntries() > 0 }
 
 // getHostUsage returns what p adds to the usage of its host tenant.
 func (p *Port) getHostUsage() Usage {
-	return Usage{Resources: 1, Ports: 1, Migrations: p.countMigrations(), Entries: 1 + p.countNeighbors()}
+	return Usage{Resources: 1, Ports: 1, Migrations: p.countMigrations(), Entries: 1 + p.countNeighbors() + p.countPairEntries()}
 }
 
 // assignPortTenant follows assignTenant if isStated.
@@ -34,14 +37,14 @@ func (t *transaction) assignPortTenant(port *Port, network *Network, isStated bo
 	}
 	port.NetworkTenant = network.Tenant
 	switch {
-	case port.Tenant == network.Tenant:
+	case t.isTrusted(network, port.Tenant):
 		return nil
 	case !network.IsShared:
 		return newConflict("tenant", t.GetTenantName(port.Tenant), "network %q belongs to tenant %q and is not shared", network.ID, t.GetTenantName(network.Tenant))
 	case port.IsSecurityDisabled:
-		return newConflict("port_security_disabled", true, "would let the port use the addresses of other tenants in network %q", network.ID)
+		return newConflict("port_security_disabled", true, "would let the port use the addresses of other tenants in network %q, whose trusted_tenants lacks its tenant", network.ID)
 	case port.HasPairs():
-		return newConflict("allowed_address_pairs", port.listPairPrefixes()[0], "would let the port use the addresses of other tenants in network %q", network.ID)
+		return newConflict("allowed_address_pairs", port.listPairPrefixes()[0], "would let the port use the addresses of other tenants in network %q, whose trusted_tenants lacks its tenant", network.ID)
 	}
 	for index, ip := range port.ListAddresses() {
 		if err := network.checkNextHop(newElementField("ips", index, ""), ip); err != nil {

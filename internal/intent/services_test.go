@@ -93,7 +93,7 @@ func TestInvalidServiceFieldsAreNamed(t *testing.T) {
 		`icmp_type "0": needs protocol "icmp"`:                                                  newProtocolRule("tcp", zero, nil),
 		`icmp_type "256": must be at most 255`:                                                  newProtocolRule("icmp", new(uint32(256)), nil),
 		`icmp_code "0": needs icmp_type`:                                                        newProtocolRule("icmp", nil, zero),
-		`dhcp.gateway "10.0.1.1": is outside the cidrs`:                                         newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.1.1"}),
+		`dhcp.gateway "10.0.1.1": needs feature version 5`:                                      newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.1.1"}),
 		`dhcp.gateway "10.0.0.255": is the broadcast`:                                           newDHCPNetwork(&holdfastv1.DHCP{Gateway: "10.0.0.255"}),
 		`dhcp.mtu "575": must be from 576`:                                                      newDHCPNetwork(&holdfastv1.DHCP{Mtu: 575}),
 		`dhcp.dns_servers[0] "::1": IPv6 is not supported`:                                      newDHCPNetwork(&holdfastv1.DHCP{DnsServers: []string{"::1"}}),

@@ -30,9 +30,9 @@ func (t *transaction) importsConflict(id string) bool {
 	return isNamed && index >= 0 && t.operations[index].Old == nil && t.operations[index].source.GetVersion() == holdfastv1.ImportedConflictVersion
 }
 
-// findForeignPort returns the ID of the foreign port that has ip in network, or "". It ignores one that importsConflict reports.
+// findForeignPort returns the ID of the port of an untrusted tenant that has ip in network, or "". It ignores one that importsConflict reports.
 func (t *transaction) findForeignPort(network uint32, ip netip.Addr) string {
-	if kind, id := t.GetAddressOwner(network, ip); kind == KindPort && getHostTenant(t.FindResource(kind, id)) != 0 && !t.importsConflict(id) {
+	if kind, id := t.GetAddressOwner(network, ip); kind == KindPort && t.isUntrustedPort(t.FindResource(kind, id)) && !t.importsConflict(id) {
 		return id
 	}
 	return ""
@@ -96,10 +96,10 @@ func (t *transaction) checkSharedAddresses(current *operation) *Error {
 	}
 	network := current.references[portNetworkPosition].target.(*Network)
 	old, _ := current.Old.(*Port)
-	if old == nil || old.Network != port.Network || old.IsForeign() != port.IsForeign() {
+	if old == nil || old.Network != port.Network || t.wasUntrusted(old, network) != t.isUntrustedPort(port) {
 		old = &Port{}
 	}
-	if port.IsForeign() {
+	if t.isUntrustedPort(port) {
 		return t.checkForeignIPs(port, old, network)
 	}
 	oldPairs := old.listPairPrefixes()
@@ -111,6 +111,14 @@ func (t *transaction) checkSharedAddresses(current *operation) *Error {
 		}
 	}
 	return nil
+}
+
+// wasUntrusted reports whether network had no trust in old, one of its ports, before the transaction.
+func (t *transaction) wasUntrusted(old *Port, network *Network) bool {
+	if index, isNamed := t.lastIndexes[resourceName{KindNetwork, network.ID}]; isNamed && index >= 0 && t.operations[index].Old != nil {
+		network = t.operations[index].Old.(*Network)
+	}
+	return old.IsForeign() && !t.isTrusted(network, old.Tenant)
 }
 
 func (t *transaction) checkForeignIPs(port, old *Port, network *Network) *Error {
@@ -193,15 +201,19 @@ func (t *transaction) checkNarrowedPairs(network, old *Network) *Error {
 	return nil
 }
 
-// checkFormerTenant checks the ports that become foreign because network changes its tenant. old may be nil.
+// checkFormerTenant checks the ports that become untrusted because network changes its tenant or its trusted_tenants. old may be nil.
 func (t *transaction) checkFormerTenant(network, old *Network) *Error {
-	if !t.isGuarding || !network.IsShared || old == nil || old.Tenant == network.Tenant {
+	if !t.isGuarding || !network.IsShared || old == nil || old.Tenant == network.Tenant && !network.withdrawsTrust(old) {
 		return nil
 	}
+	changedField, value := "tenant", t.GetTenantName(network.Tenant)
+	if old.Tenant == network.Tenant {
+		changedField, value = "trusted_tenants", ""
+	}
 	for id := range t.ScanReferrers(KindNetwork, network.Number, KindPort) {
-		if port := t.FindResource(KindPort, id).(*Port); port.Tenant == old.Tenant {
+		if port := t.FindResource(KindPort, id).(*Port); t.isTrusted(old, port.Tenant) && !t.isTrusted(network, port.Tenant) {
 			if err := t.checkForeignIPs(port, &Port{}, network); err != nil {
-				return newError(err.Code, "tenant", t.GetTenantName(network.Tenant), "conflicts with port %q: %v", id, err)
+				return newError(err.Code, changedField, value, "conflicts with port %q: %v", id, err)
 			}
 		}
 	}

@@ -105,9 +105,9 @@ func (p *Speculation) Run(derive func([]Change) any) {
 	_ = t.begin(&fork.current, p.takePrepared()) // isExecutable excludes an error.
 	p.rejection = t.execute()
 	p.cost = t.getCost(p.rejection == nil)
-	// The ports of a hypervisor belong to any tenants, so such a transaction has no Footprint.
+	// The ports of a hypervisor belong to any tenants, so such a transaction has no Footprint. Nor has one of a tenant that shares.
 	// A plan cannot allocate the slots of a migrating port or of a gateway again, nor repeat renewSlots.
-	if p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 && !slices.ContainsFunc(t.changes, Change.hasMigration) && !slices.ContainsFunc(t.changes, Change.hasGateway) &&
+	if p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 && !t.affectsOtherTenants() && !slices.ContainsFunc(t.changes, Change.hasMigration) && !slices.ContainsFunc(t.changes, Change.hasGateway) &&
 		(t.GetFeatureVersion() < FeatureVersion4 || !slices.ContainsFunc(t.changes, Change.mayRenewSlot)) {
 		p.plan = newWritePlan(t, p.base)
 		if derive != nil && len(p.plan.createdPorts) < len(p.plan.changes)/4 {

@@ -21,6 +21,8 @@ type Usage struct {
 	Migrations int
 	// GatewayCandidates is the sum of the gateways' hypervisors.
 	GatewayCandidates int
+	// Shares counts the resources for which isSharing holds, and the interfaces of other tenants' routers in its networks.
+	Shares int
 }
 
 // getLimitedEntries returns the entries that QuotaEntries and BudgetHypervisorEntries
@@ -38,6 +40,9 @@ func getUsage(resource Resource) Usage {
 		usage.Ports, usage.Memberships, usage.Migrations = 1, len(port.Groups), port.countMigrations()
 	}
 	usage.GatewayCandidates = len(getGateway(resource).ListCandidates())
+	if isSharing(resource) {
+		usage.Shares = 1
+	}
 	return usage
 }
 
@@ -46,6 +51,7 @@ func (u Usage) add(other Usage, factor int) Usage {
 	return Usage{
 		u.Resources + factor*other.Resources, u.Entries + factor*other.Entries, u.Ports + factor*other.Ports,
 		u.Memberships + factor*other.Memberships, u.Migrations + factor*other.Migrations, u.GatewayCandidates + factor*other.GatewayCandidates,
+		u.Shares + factor*other.Shares,
 	}
 }
 
@@ -57,11 +63,12 @@ func (e *encoder) writeUsage(usage Usage) {
 	e.writeFixed(uint32(usage.Memberships))
 	e.writeFixed(uint32(usage.Migrations))
 	e.writeFixed(uint32(usage.GatewayCandidates))
+	e.writeFixed(uint32(usage.Shares))
 }
 
 func decodeUsage(stored []byte) Usage {
 	d := decoder{remaining: stored}
-	return Usage{Resources: int(d.readFixed()), Ports: int(d.readFixed()), Entries: int(d.readFixedWidth(8)), Memberships: int(d.readFixed()), Migrations: int(d.readFixed()), GatewayCandidates: int(d.readFixed())}
+	return Usage{Resources: int(d.readFixed()), Ports: int(d.readFixed()), Entries: int(d.readFixedWidth(8)), Memberships: int(d.readFixed()), Migrations: int(d.readFixed()), GatewayCandidates: int(d.readFixed()), Shares: int(d.readFixed())}
 }
 
 func (s *Snapshot) getTenantUsage(tenant uint32) Usage {
@@ -105,6 +112,9 @@ func (s *Snapshot) rebuildUsage() {
 					usages[tenant] = usages[tenant].add(getUsage(resource), 1)
 					if host := getHostTenant(resource); host != 0 {
 						usages[host] = usages[host].add(resource.(*Port).getHostUsage(), 1)
+					}
+					for host := range scanAttachedTenants(resource) {
+						usages[host] = usages[host].add(Usage{Shares: 1}, 1)
 					}
 				}
 				mutex.Lock()
@@ -164,6 +174,9 @@ func (t *transaction) addTenantChange(form Resource, factor int, changesDependen
 	t.addUsageChange(form.GetMetadata().Tenant, form, getUsage(form), factor, changesDependencies)
 	if host := getHostTenant(form); host != 0 {
 		t.addUsageChange(host, form, form.(*Port).getHostUsage(), factor, changesDependencies)
+	}
+	for host := range scanAttachedTenants(form) {
+		t.addUsageChange(host, form, Usage{Shares: 1}, factor, changesDependencies)
 	}
 }
 

@@ -218,7 +218,7 @@ func (m *viewMeter) addChange(change Change) {
 			m.addMTUEntry(form, forms[after-side], side)
 			m.addIPv6Link(form, forms[after-side], side)
 		case *SecurityGroup:
-			if other, _ := forms[after-side].(*SecurityGroup); other != nil && other.Tenant != form.Tenant {
+			if other, _ := forms[after-side].(*SecurityGroup); other != nil && (other.Tenant != form.Tenant || other.Index != form.Index) {
 				m.addEntries(entry.PartitionSources, form.Number, side, 1)
 				m.addEntries(entry.PartitionDestinations, form.Number, side, 1)
 			}
@@ -293,6 +293,9 @@ func (m *viewMeter) addRouter(router, other *Router, side side) {
 		other = &Router{}
 	}
 	m.addGatewayEntries(router, other, side)
+	if !slices.Equal(router.NetworkTenants, other.NetworkTenants) || !slices.Equal(router.Interfaces, other.Interfaces) {
+		m.addEntries(entry.PartitionRouter, router.Number, side, len(router.NetworkTenants))
+	}
 	addedInterfaces := subtractItems(router.Interfaces, other.Interfaces)
 	for _, attachment := range addedInterfaces {
 		m.addEntries(entry.PartitionNetwork, attachment.Network, side, 1)
@@ -499,7 +502,7 @@ func (m *viewMeter) measureRouter(number uint32) (views [2]hypervisorSet, size i
 	router := m.getRouter(m.GetID(KindRouter, number))
 	if router != nil {
 		// Each interface also is a neighbor of its network, which is in the same views.
-		views[after], size = m.getRouterViews(router, after), 3*len(router.Interfaces)+2*len(router.ConnectedRoutes)+len(router.StaticRoutes)+router.GetIPv6().countEntries()+router.Gateway.countRouterEntries()
+		views[after], size = m.getRouterViews(router, after), len(router.NetworkTenants)+3*len(router.Interfaces)+2*len(router.ConnectedRoutes)+len(router.StaticRoutes)+router.GetIPv6().countEntries()+router.Gateway.countRouterEntries()
 	}
 	if old, isChanged := m.oldRoutersByNumber[number]; isChanged {
 		router = old

@@ -35,6 +35,7 @@ func generateViews(t *testing.T, seed uint64) map[string][][]entry.Record {
 		require.Nil(t, intenttest.Apply(state, generator.GenerateValidRequest()).Result.Error)
 		if index == historyLength-1 {
 			require.Nil(t, intenttest.Apply(state, intenttest.NewAliasRequest()).Result.Error)
+			require.Nil(t, intenttest.Apply(state, intenttest.NewMixedRouterRequest()).Result.Error)
 		}
 		snapshot := state.Snapshot()
 		for _, hypervisor := range intenttest.ListHypervisors() {

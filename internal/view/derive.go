@@ -199,6 +199,9 @@ func (c *derivation) addRouter(router *intent.Router) {
 	if !c.hasIsolation() {
 		return
 	}
+	for index, tenant := range router.NetworkTenants {
+		c.addEntry(partition, entry.DomainTenant{Network: router.Interfaces[index].Network, Tenant: tenant}.Encode())
+	}
 	for _, attachment := range router.Interfaces {
 		if !attachment.IsIPv6() {
 			c.addEntry(partition, entry.DomainNetwork{Network: attachment.Network}.Encode())
@@ -270,7 +273,7 @@ func (c *derivation) addPort(port *intent.Port) {
 	memberIPs := port.ListMemberIPs()
 	for _, group := range port.Groups {
 		for _, ip := range memberIPs {
-			c.addMember(group.Number, entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasVersion4Flows: c.hasVersion4Flows(), IsInProvider: port.IsInProvider}, port)
+			c.addMember(group.Number, entry.Member{IP: ip, Tenant: port.GetMemberTenant(group), GroupIndex: group.Index, HasVersion4Flows: c.hasVersion4Flows(), IsInProvider: port.IsInProvider}, port)
 		}
 	}
 	for binding := range port.ScanBindings {
@@ -309,7 +312,7 @@ func (c *derivation) addLocalPortEntries(local entry.PartitionID, port *intent.P
 	}
 	for index, ip := range port.IPs {
 		c.addEntry(local, entry.PortIP{
-			Slot: slot, IP: ip, MAC: port.GetInterfaceMAC(), IsSecondary: index > 0 && c.hasServices(), IsForeign: isForeign, AliasNetwork: aliasNetwork,
+			Slot: slot, IP: ip, MAC: port.GetInterfaceMAC(), IsSecondary: index > 0 && c.hasServices(), IsForeign: isForeign && port.IsRestricted(), AliasNetwork: aliasNetwork,
 		}.Encode())
 	}
 	c.addLocalServiceEntries(local, port, slot)
@@ -317,10 +320,13 @@ func (c *derivation) addLocalPortEntries(local entry.PartitionID, port *intent.P
 		c.addLocalIPv6Port(local, port, slot)
 	}
 	c.addSettingEntries(local, port, slot)
+	if isForeign && c.featureVersion >= intent.FeatureVersion5 {
+		c.addEntry(local, entry.HostTenant{Slot: slot, Tenant: port.NetworkTenant}.Encode())
+	}
 	c.addEntry(local, entry.PortMAC{Slot: slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
 	c.addEntry(local, entry.PortNetwork{Slot: slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 	c.addEntry(local, entry.PortName{Slot: slot, Name: entry.HashPortName(port.ID)}.Encode())
 	if c.hasIsolation() {
-		c.addEntry(local, entry.PortZone{Slot: slot, HasMeter: c.hasServices(), IsForeign: isForeign, IsInProvider: port.IsInProvider, HasVersion4Flows: c.hasVersion4Flows()}.Encode())
+		c.addEntry(local, entry.PortZone{Slot: slot, HasMeter: c.hasServices(), IsForeign: isForeign, IsUnrestricted: isForeign && !port.IsRestricted(), IsInProvider: port.IsInProvider, HasVersion4Flows: c.hasVersion4Flows()}.Encode())
 	}
 }

@@ -47,21 +47,21 @@ func (c *derivation) addIPv6Port(network entry.PartitionID, port *intent.Port) {
 		c.addEntry(network, entry.IPv6Neighbor{IP: ip, MAC: port.MAC, Owner: c.computeOwner(port), Tenant: port.Tenant, IsFixed: port.Hypervisor != 0}.Encode())
 	}
 	for index, prefix := range port.ListIPv6VirtualPrefixes() {
-		c.addEntry(network, entry.IPv6VirtualPrefix{Prefix: prefix, Tenant: port.Tenant}.Encode())
+		c.addEntry(network, entry.IPv6VirtualPrefix{Prefix: prefix, Tenant: cmp.Or(port.NetworkTenant, port.Tenant)}.Encode())
 		c.addEntry(network, entry.IPv6Candidate{MAC: port.MAC, Index: uint8(index), Prefix: prefix}.Encode())
 	}
 	memberIPs := port.ListIPv6MemberIPs()
 	for _, group := range port.Groups {
 		for _, ip := range memberIPs {
-			c.addToRemoteGroup(group.Number, entry.IPv6Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, IsInProvider: port.IsInProvider}.Encode())
+			c.addToRemoteGroup(group.Number, entry.IPv6Member{IP: ip, Tenant: port.GetMemberTenant(group), GroupIndex: group.Index, IsInProvider: port.IsInProvider}.Encode())
 		}
 	}
 }
 
 func (c *derivation) addLocalIPv6Port(local entry.PartitionID, port *intent.Port, slot uint16) {
-	c.addEntry(local, entry.IPv6Port{Slot: slot, MAC: port.MAC, IsUnfiltered: port.IsSecurityDisabled, IsForeign: port.IsForeign()}.Encode())
+	c.addEntry(local, entry.IPv6Port{Slot: slot, MAC: port.MAC, IsUnfiltered: port.IsSecurityDisabled, IsForeign: port.IsRestricted()}.Encode())
 	pairs := port.IPv6.Pairs.Items
-	source := entry.IPv6Source{Slot: slot, SelectsMAC: port.IsForeign() || slices.ContainsFunc(pairs, func(pair intent.IPv6Pair) bool { return cmp.Or(pair.MAC, port.MAC) != port.MAC })}
+	source := entry.IPv6Source{Slot: slot, SelectsMAC: port.IsRestricted() || slices.ContainsFunc(pairs, func(pair intent.IPv6Pair) bool { return cmp.Or(pair.MAC, port.MAC) != port.MAC })}
 	addSource := func(prefix entry.IPv6Prefix, mac entry.MAC) {
 		source.Prefix, source.MAC = prefix, mac
 		c.addEntry(local, source.Encode())

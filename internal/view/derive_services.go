@@ -71,7 +71,7 @@ func (c *derivation) addServiceEntries(network *intent.Network) {
 			c.addEntry(partition, entry.DNSServer{Index: uint8(index), IP: server}.Encode())
 		}
 		for _, route := range dhcp.ListRoutes() {
-			route.IsProvider = isProvider
+			route.IsProvider = isProvider && route.NextHop != entry.OnLinkNextHop
 			c.addEntry(partition, route.Encode())
 		}
 	}
@@ -93,7 +93,7 @@ func (c *derivation) addSubnetEntries(partition entry.PartitionID, network *inte
 			c.addEntry(partition, entry.SubnetDNSServer{Subnet: subnet, DNSServer: entry.DNSServer{Index: uint8(index), IP: server}}.Encode())
 		}
 		for index, route := range dhcp.ListRoutes() {
-			route.IsProvider = network.Provider != nil
+			route.IsProvider = network.Provider != nil && route.NextHop != entry.OnLinkNextHop
 			c.addEntry(partition, entry.SubnetRoute{Subnet: subnet, Index: uint8(index), GuestRoute: route}.Encode())
 		}
 	}

@@ -109,10 +109,13 @@ type Network struct {
 	// Each port's hypervisor passes its HTTP requests for instance metadata to the agent's --metadata-url. From feature version 5.
 	Metadata bool `protobuf:"varint,9,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// The address at which guests reach that service, outside the cidrs. Empty means 169.254.169.254.
-	MetadataAddress string            `protobuf:"bytes,10,opt,name=metadata_address,json=metadataAddress,proto3" json:"metadata_address,omitempty"`
-	Labels          map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	MetadataAddress string `protobuf:"bytes,10,opt,name=metadata_address,json=metadataAddress,proto3" json:"metadata_address,omitempty"`
+	// The other tenants, or "*" for all, that may use any address of this shared network: with a router's interface,
+	// with address pairs or without port security. From feature version 5.
+	TrustedTenants []string          `protobuf:"bytes,11,rep,name=trusted_tenants,json=trustedTenants,proto3" json:"trusted_tenants,omitempty"`
+	Labels         map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Network) Reset() {
@@ -213,6 +216,13 @@ func (x *Network) GetMetadataAddress() string {
 		return x.MetadataAddress
 	}
 	return ""
+}
+
+func (x *Network) GetTrustedTenants() []string {
+	if x != nil {
+		return x.TrustedTenants
+	}
+	return nil
 }
 
 func (x *Network) GetLabels() map[string]string {
@@ -344,14 +354,14 @@ func (x *Provider) GetVlan() uint32 {
 // What DHCP tells the ports of a network besides their first IP. Every field is optional.
 type DHCP struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The default router, an address in the network's cidrs.
+	// The default router. Before feature version 5 it is in the network's cidrs.
 	Gateway    string   `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	DnsServers []string `protobuf:"bytes,2,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
 	// 0 means the network's mtu, or else 1450, which fits into Geneve on an underlay with an MTU of 1500, or no value in a provider network.
 	Mtu uint32 `protobuf:"varint,3,opt,name=mtu,proto3" json:"mtu,omitempty"`
 	// 0 means 43200.
 	LeaseSeconds uint32 `protobuf:"varint,4,opt,name=lease_seconds,json=leaseSeconds,proto3" json:"lease_seconds,omitempty"`
-	// Classless static routes. Each next hop is in the network's cidrs.
+	// Classless static routes. From feature version 5 a next hop may be outside the cidrs, or 0.0.0.0 for a destination on the link.
 	Routes        []*Route `protobuf:"bytes,5,rep,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -789,10 +799,12 @@ func (x *FloatingIP) GetLabels() map[string]string {
 
 // A set of ports that share security rules.
 type SecurityGroup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Tenant string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The ports of any tenant may be in the group, and its rules may name it as remote_group. From feature version 5.
+	Shared        bool              `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
+	Labels        map[string]string `protobuf:"bytes,14,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +851,13 @@ func (x *SecurityGroup) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *SecurityGroup) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
 }
 
 func (x *SecurityGroup) GetLabels() map[string]string {
@@ -987,7 +1006,7 @@ func (x *SecurityRule) GetLabels() map[string]string {
 	return nil
 }
 
-// A distributed router between networks of one tenant.
+// A distributed router between networks of its tenant, and those that trust it.
 type Router struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1669,7 +1688,7 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x06labels\x18\x0e \x03(\v2#.holdfast.v1.Hypervisor.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb6\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x03\n" +
 	"\aNetwork\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -1681,7 +1700,8 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\asubnets\x18\b \x03(\v2\x13.holdfast.v1.SubnetR\asubnets\x12\x1a\n" +
 	"\bmetadata\x18\t \x01(\bR\bmetadata\x12)\n" +
 	"\x10metadata_address\x18\n" +
-	" \x01(\tR\x0fmetadataAddress\x128\n" +
+	" \x01(\tR\x0fmetadataAddress\x12'\n" +
+	"\x0ftrusted_tenants\x18\v \x03(\tR\x0etrustedTenants\x128\n" +
 	"\x06labels\x18\x0e \x03(\v2 .holdfast.v1.Network.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1741,10 +1761,11 @@ const file_api_holdfast_v1_resources_proto_rawDesc = "" +
 	"\x06labels\x18\x0e \x03(\v2#.holdfast.v1.FloatingIP.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xca\x01\n" +
 	"\rSecurityGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12>\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\x12>\n" +
 	"\x06labels\x18\x0e \x03(\v2&.holdfast.v1.SecurityGroup.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -71,6 +71,11 @@ func (m *Network) CloneVT() *Network {
 		}
 		r.Subnets = tmpContainer
 	}
+	if rhs := m.TrustedTenants; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TrustedTenants = tmpContainer
+	}
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -279,6 +284,7 @@ func (m *SecurityGroup) CloneVT() *SecurityGroup {
 	r := new(SecurityGroup)
 	r.Id = m.Id
 	r.Tenant = m.Tenant
+	r.Shared = m.Shared
 	if rhs := m.Labels; rhs != nil {
 		tmpContainer := make(map[string]string, len(rhs))
 		for k, v := range rhs {
@@ -700,6 +706,15 @@ func (this *Network) EqualVT(that *Network) bool {
 	if this.MetadataAddress != that.MetadataAddress {
 		return false
 	}
+	if len(this.TrustedTenants) != len(that.TrustedTenants) {
+		return false
+	}
+	for i, vx := range this.TrustedTenants {
+		vy := that.TrustedTenants[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if len(this.Labels) != len(that.Labels) {
 		return false
 	}
@@ -1013,6 +1028,9 @@ func (this *SecurityGroup) EqualVT(that *SecurityGroup) bool {
 		return false
 	}
 	if this.Tenant != that.Tenant {
+		return false
+	}
+	if this.Shared != that.Shared {
 		return false
 	}
 	if len(this.Labels) != len(that.Labels) {
@@ -1718,6 +1736,15 @@ func (m *Network) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x72
 		}
 	}
+	if len(m.TrustedTenants) > 0 {
+		for iNdEx := len(m.TrustedTenants) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.TrustedTenants[iNdEx])
+			copy(dAtA[i:], m.TrustedTenants[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TrustedTenants[iNdEx])))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
 	if len(m.MetadataAddress) > 0 {
 		i -= len(m.MetadataAddress)
 		copy(dAtA[i:], m.MetadataAddress)
@@ -2372,6 +2399,16 @@ func (m *SecurityGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x72
 		}
+	}
+	if m.Shared {
+		i--
+		if m.Shared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Tenant) > 0 {
 		i -= len(m.Tenant)
@@ -3235,6 +3272,12 @@ func (m *Network) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.TrustedTenants) > 0 {
+		for _, s := range m.TrustedTenants {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.Labels) > 0 {
 		for k, v := range m.Labels {
 			_ = k
@@ -3480,6 +3523,9 @@ func (m *SecurityGroup) SizeVT() (n int) {
 	l = len(m.Tenant)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Shared {
+		n += 2
 	}
 	if len(m.Labels) > 0 {
 		for k, v := range m.Labels {
@@ -4409,6 +4455,38 @@ func (m *Network) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MetadataAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustedTenants", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrustedTenants = append(m.TrustedTenants, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
@@ -6229,6 +6307,26 @@ func (m *SecurityGroup) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tenant = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shared = bool(v != 0)
 		case 14:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Labels", wireType)

@@ -117,7 +117,7 @@ func emitServiceEntries(network *intent.Network, featureVersion uint32, emit fun
 			routes = append(routes, entry.GuestRoute{NextHop: dhcp.Gateway})
 		}
 		for _, route := range routes {
-			route.IsProvider = true
+			route.IsProvider = route.NextHop != entry.OnLinkNextHop
 			if len(network.Subnets) > 0 {
 				emit(entry.SubnetRoute{Subnet: subnet, GuestRoute: route}.Encode())
 			} else {
@@ -164,6 +164,9 @@ func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersi
 			emit(entry.DomainNetwork{Network: attachment.Network}.Encode())
 		}
 	}
+	for index, tenant := range router.NetworkTenants {
+		emit(entry.DomainTenant{Network: router.Interfaces[index].Network, Tenant: tenant}.Encode())
+	}
 	for _, route := range router.ConnectedRoutes {
 		emit(route.Encode())
 		if featureVersion >= intent.FeatureVersion2 {
@@ -200,7 +203,8 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		foreignTenant = port.Tenant
 	}
 	isScoped := port.IsInProvider && featureVersion >= intent.FeatureVersion5
-	isPublic := isScoped && foreignTenant != 0
+	isRestricted := foreignTenant != 0 && !port.IsSecurityDisabled && !port.HasPairs()
+	isPublic := isScoped && isRestricted
 	var owner entry.Owner
 	if featureVersion >= intent.FeatureVersion2 {
 		owner = entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant)
@@ -255,14 +259,17 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 		}
 		emitLocalServiceEntries(port, hasVersion4Flows, emit)
 		emitSettingEntries(port, emit)
+		if foreignTenant != 0 && featureVersion >= intent.FeatureVersion5 {
+			emit(entry.HostTenant{Slot: port.Slot, Tenant: port.NetworkTenant}.Encode())
+		}
 		if featureVersion >= intent.FeatureVersion2 {
-			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3, IsForeign: foreignTenant != 0, IsInProvider: port.IsInProvider, HasVersion4Flows: hasVersion4Flows}.Encode())
+			emit(entry.PortZone{Slot: port.Slot, HasMeter: featureVersion >= intent.FeatureVersion3, IsForeign: foreignTenant != 0, IsUnrestricted: foreignTenant != 0 && !isRestricted, IsInProvider: port.IsInProvider, HasVersion4Flows: hasVersion4Flows}.Encode())
 		}
 		emit(entry.PortName{Slot: port.Slot, Name: entry.HashPortName(port.ID)}.Encode())
 		emit(entry.PortNetwork{Slot: port.Slot, Network: port.Network, Tenant: port.Tenant}.Encode())
 		emit(entry.PortMAC{Slot: port.Slot, Network: port.Network, MAC: port.MAC, Tag: port.NetworkTag}.Encode())
 		for _, ip := range port.IPs {
-			source := entry.PortIP{Slot: port.Slot, IP: ip, MAC: cmp.Or(port.InterfaceMAC, port.MAC), IsForeign: foreignTenant != 0}
+			source := entry.PortIP{Slot: port.Slot, IP: ip, MAC: cmp.Or(port.InterfaceMAC, port.MAC), IsForeign: isRestricted}
 			if source.MAC != port.MAC {
 				source.AliasNetwork = port.Network
 			}
@@ -286,7 +293,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 				continue
 			}
 			emitMember := func(ip entry.IP) {
-				member := entry.Member{IP: ip, Tenant: port.Tenant, GroupIndex: group.Index, HasVersion4Flows: hasVersion4Flows, IsInProvider: port.IsInProvider, IsScoped: isScoped}
+				member := entry.Member{IP: ip, Tenant: getMemberTenant(port, group), GroupIndex: group.Index, HasVersion4Flows: hasVersion4Flows, IsInProvider: port.IsInProvider, IsScoped: isScoped}
 				emit(member.Encode())
 				if isScoped {
 					member.Network = port.Network
@@ -332,4 +339,12 @@ func emitLocalServiceEntries(port *intent.Port, hasVersion4Flows bool, emit func
 	for _, translation := range port.Translations {
 		emit(entry.FloatingIP{Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP, HasVersion4Flows: hasVersion4Flows}.Encode())
 	}
+}
+
+// getMemberTenant returns 0, for any tenant, in a provider network and a shared group.
+func getMemberTenant(port *intent.Port, group intent.GroupReference) uint32 {
+	if port.IsInProvider && group.Index > entry.MaxGroupIndex {
+		return 0
+	}
+	return port.Tenant
 }

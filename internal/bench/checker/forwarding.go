@@ -142,7 +142,7 @@ func (t *tracer) tracePair(sender, target *holdfastv1.Port) {
 		}
 	}
 
-	if t.expected.isVirtualIP(sender.Network, targetIP) || t.expected.hasFloatingIP(sender.Network, targetIP) {
+	if t.expected.isVirtualIP(sender.Network, targetIP) || t.expected.hasFloatingIP(sender.Network, targetIP) || t.expected.hasGatewayIP(sender.Network, targetIP) {
 		return
 	}
 	request := trace.NewARPRequest(senderMAC, senderIP, targetIP)

@@ -27,6 +27,9 @@ type reachability struct {
 	portsByHypervisor map[string][]*holdfastv1.Port
 	floatingByPort    map[string][]*holdfastv1.FloatingIP
 	featureVersion    uint32
+	portsByGroup      map[string][]*holdfastv1.Port
+	groups            map[string]*holdfastv1.SecurityGroup
+	gateways          []*holdfastv1.Gateway
 }
 
 // buildReachability folds the acknowledged operations into the final intent.
@@ -46,7 +49,7 @@ func (c *checker) buildReachability() *reachability {
 	r := &reachability{
 		map[string]*holdfastv1.Network{}, map[string]*holdfastv1.Router{}, map[string][]*holdfastv1.SecurityRule{},
 		map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{},
-		map[string][]*holdfastv1.FloatingIP{}, featureVersion,
+		map[string][]*holdfastv1.FloatingIP{}, featureVersion, map[string][]*holdfastv1.Port{}, map[string]*holdfastv1.SecurityGroup{}, nil,
 	}
 	var ports []*holdfastv1.Port
 	for _, resource := range resources {
@@ -54,6 +57,9 @@ func (c *checker) buildReachability() *reachability {
 		case *holdfastv1.Resource_Network:
 			r.networks[kind.Network.Id] = kind.Network
 		case *holdfastv1.Resource_Router:
+			if kind.Router.Gateway != nil {
+				r.gateways = append(r.gateways, kind.Router.Gateway)
+			}
 			for _, attachment := range kind.Router.Interfaces {
 				r.routers[attachment.Network] = kind.Router
 			}
@@ -62,8 +68,13 @@ func (c *checker) buildReachability() *reachability {
 			r.rulesByGroup[group] = append(r.rulesByGroup[group], kind.SecurityRule)
 		case *holdfastv1.Resource_FloatingIp:
 			r.floatingByPort[kind.FloatingIp.Port] = append(r.floatingByPort[kind.FloatingIp.Port], kind.FloatingIp)
+		case *holdfastv1.Resource_SecurityGroup:
+			r.groups[kind.SecurityGroup.Id] = kind.SecurityGroup
 		case *holdfastv1.Resource_Port:
 			ports = append(ports, kind.Port)
+			for _, group := range kind.Port.SecurityGroups {
+				r.portsByGroup[group] = append(r.portsByGroup[group], kind.Port)
+			}
 		}
 	}
 	slices.SortFunc(ports, func(a, b *holdfastv1.Port) int { return cmp.Compare(a.Id, b.Id) })
@@ -142,7 +153,7 @@ func (r *reachability) forwardPacket(sender *holdfastv1.Port, packet trace.Packe
 			return (port != sender || port.MigrationTarget != "" && r.networks[port.Network].GetProvider() == nil) && r.getNetworkMAC(port) == packet.DestinationMAC
 		})
 	}
-	if receiver.GetHypervisor() == "" || receiver.Disabled || r.isForeign(receiver) && !hasIP(receiver, packet.DestinationIP) {
+	if receiver.GetHypervisor() == "" || receiver.Disabled || r.isRestricted(receiver) && !hasIP(receiver, packet.DestinationIP) {
 		return nil
 	}
 	return receiver
@@ -200,8 +211,8 @@ func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, rem
 			rule.PortMax != 0 && (destinationPort < rule.PortMin || destinationPort > rule.PortMax):
 			return false
 		case rule.RemoteGroup != "":
-			return !r.isOfOtherTenant(port, remote) && slices.ContainsFunc(r.portsByTenant[r.getTenant(port)], func(member *holdfastv1.Port) bool {
-				return slices.Contains(member.SecurityGroups, rule.RemoteGroup) && (hasIP(member, remote) || hasPair(member, remote, 32)) &&
+			return slices.ContainsFunc(r.portsByGroup[rule.RemoteGroup], func(member *holdfastv1.Port) bool {
+				return (hasIP(member, remote) || hasPair(member, remote, 32)) && r.isOfMembersTenant(port, member, rule.RemoteGroup, remote) &&
 					(r.isProviderMember(port, member, remote) || !isPhysical && !r.isOutside(port, remote))
 			})
 		}
@@ -220,7 +231,7 @@ func (r *reachability) resolveAddress(sender *holdfastv1.Port, target entry.IP) 
 		}
 	}
 	owner := findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool { return hasIP(port, target) })
-	if owner == nil || owner == sender || owner.Hypervisor == "" && r.hasPublicAddresses(owner) {
+	if owner == nil || owner == sender || (owner.Hypervisor == "" || owner.Disabled) && r.hasPublicAddresses(owner) {
 		return 0
 	}
 	return r.getNetworkMAC(owner)

@@ -76,6 +76,13 @@ func (r *reachability) hasFloatingIP(network string, ip entry.IP) bool {
 	return false
 }
 
+// hasGatewayIP reports whether a router's gateway has ip in network. Only the hypervisors of that gateway answer for it.
+func (r *reachability) hasGatewayIP(network string, ip entry.IP) bool {
+	return slices.ContainsFunc(r.gateways, func(gateway *holdfastv1.Gateway) bool {
+		return gateway.Network == network && slices.Contains(gateway.Ips, ip.String())
+	})
+}
+
 func (r *reachability) hasVersion4Flows() bool { return r.featureVersion >= intent.FeatureVersion4 }
 
 // isForeign reports whether port is in another tenant's network, and the feature version restricts it.
@@ -83,9 +90,14 @@ func (r *reachability) isForeign(port *holdfastv1.Port) bool {
 	return r.hasVersion4Flows() && r.getTenant(port) != r.networks[port.Network].GetTenant()
 }
 
+// isRestricted reports whether port is foreign, and may use only its own addresses.
+func (r *reachability) isRestricted(port *holdfastv1.Port) bool {
+	return r.isForeign(port) && !port.PortSecurityDisabled && len(port.AllowedAddressPairs) == 0
+}
+
 // hasPublicAddresses reports whether only the hypervisors of port answer for its addresses.
 func (r *reachability) hasPublicAddresses(port *holdfastv1.Port) bool {
-	return r.featureVersion >= intent.FeatureVersion5 && r.isForeign(port) && r.networks[port.Network].GetProvider() != nil
+	return r.featureVersion >= intent.FeatureVersion5 && r.isRestricted(port) && r.networks[port.Network].GetProvider() != nil
 }
 
 // isProviderMember reports whether, for the rules of port, a physical network can lead to the address ip of member.
@@ -99,7 +111,7 @@ func (r *reachability) isProviderMember(port, member *holdfastv1.Port, ip entry.
 // getNetworkMAC returns the MAC to which others send the packets for port.
 func (r *reachability) getNetworkMAC(port *holdfastv1.Port) entry.MAC {
 	switch {
-	case !r.isForeign(port) || r.networks[port.Network].GetProvider() == nil:
+	case !r.isRestricted(port) || r.networks[port.Network].GetProvider() == nil:
 		return parseMAC(port.Mac)
 	case len(port.Ips) == 0:
 		return entry.ComputeAlias(port.Id, nil)
@@ -107,10 +119,21 @@ func (r *reachability) getNetworkMAC(port *holdfastv1.Port) entry.MAC {
 	return 0x0e49<<32 | entry.MAC(parseIP(port.Ips[0]))
 }
 
-// isOfOtherTenant reports whether ip, in the routing domain of port, belongs to another tenant, whose addresses are in no remote group of port.
-func (r *reachability) isOfOtherTenant(port *holdfastv1.Port, ip entry.IP) bool {
+// isOfMembersTenant reports whether ip, in the routing domain of port, belongs to the tenant of member, a port of group that has ip too.
+// An address without an owner there counts as that of the tenant of port. A shared group's member in a provider network counts for any.
+func (r *reachability) isOfMembersTenant(port, member *holdfastv1.Port, group string, ip entry.IP) bool {
 	owner := r.findOwner(port, ip)
-	return r.hasVersion4Flows() && owner != nil && r.getTenant(owner) != r.getTenant(port)
+	switch {
+	case !r.groups[group].GetShared() && r.getTenant(member) != r.groups[group].GetTenant():
+		return false
+	case r.groups[group].GetShared() && r.networks[member.Network].GetProvider() != nil:
+		return true
+	case owner == nil || !r.hasVersion4Flows():
+		return r.getTenant(member) == r.getTenant(port)
+	case r.hasPublicAddresses(owner) && r.getTenant(member) != r.getTenant(port):
+		return false // The switch does not know the owner.
+	}
+	return r.getTenant(member) == r.getTenant(owner)
 }
 
 // isOutside reports whether, for the rules of port, ip can be only a member in a provider network.

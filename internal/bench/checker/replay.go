@@ -7,6 +7,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/history"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -89,9 +90,13 @@ func crossesTenants(event resourceEvent) bool {
 	case *intent.Network:
 		return resource.Provider != nil || resource.IsShared
 	case *intent.Router:
-		return resource.Gateway != nil
+		return resource.Gateway != nil || resource.NetworkTenants != nil
+	case *intent.SecurityGroup:
+		return resource.Index > entry.MaxGroupIndex
+	case *intent.SecurityRule:
+		return resource.RemoteGroup.IsShared()
 	case *intent.Port:
-		return len(resource.Translations) > 0 || resource.NetworkTenant != 0
+		return len(resource.Translations) > 0 || resource.NetworkTenant != 0 || slices.ContainsFunc(resource.Groups, intent.GroupReference.IsShared)
 	}
 	return false
 }

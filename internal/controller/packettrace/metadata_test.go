@@ -27,7 +27,7 @@ func TestTraceKnowsMetadataLimitsAndDisabledPorts(t *testing.T) {
 		newRequest("guest", "169.254.169.254", 80): "answered: The agent of hv-0 passes the request to the metadata API, for instance vm of tenant acme.",
 		newRequest("guest", "169.254.169.254", 22): "dropped: ",
 		forged:                                   "dropped: Dropped on hv-0 in table 10 (port security): port guest: reaches the metadata service at 169.254.169.254, from its own IPs only.",
-		newRequest("guest", "off", 80):           "dropped: Dropped on hv-0 in table 70 (output): port off: is disabled.",
+		newRequest("guest", "off", 80):           "dropped: Dropped on hv-0 in table 15 (port context): port off: is disabled.",
 		newRequest("off", "169.254.169.254", 80): "dropped: Port off is disabled.",
 	} {
 		response, err := TracePacket(state.Snapshot(), request, computeView)

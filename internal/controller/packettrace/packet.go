@@ -86,7 +86,11 @@ func chooseNextHop(snapshot *intent.Snapshot, network *intent.Network, sourceIP,
 	}
 	routes = slices.DeleteFunc(routes, func(route entry.GuestRoute) bool { return !route.Destination.Contains(destination) })
 	if len(routes) > 0 {
-		return slices.MaxFunc(routes, func(a, b entry.GuestRoute) int { return cmp.Compare(a.Destination.Length, b.Destination.Length) }).NextHop, true
+		nextHop = slices.MaxFunc(routes, func(a, b entry.GuestRoute) int { return cmp.Compare(a.Destination.Length, b.Destination.Length) }).NextHop
+		if nextHop == entry.OnLinkNextHop {
+			return destination, true
+		}
+		return nextHop, true
 	}
 	if router, attached := snapshot.FindResource(intent.KindRouter, snapshot.GetRouterIDByNetwork(network.Number)).(*intent.Router); attached {
 		for _, attachment := range router.Interfaces {

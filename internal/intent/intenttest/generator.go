@@ -45,6 +45,7 @@ func ListHypervisors() []string {
 type Generator struct {
 	random, subnetRandom *rand.Rand
 	settingsSource       *rand.PCG
+	hasSharing           bool
 	// state has all generated transactions applied, and snapshot is its latest version.
 	state    *intent.State
 	snapshot *intent.Snapshot
@@ -62,7 +63,7 @@ func NewGenerator(seed uint64) *Generator {
 
 // NewGeneratorAt is NewGenerator for a history that uses only the fields of featureVersion.
 func NewGeneratorAt(seed uint64, featureVersion uint32) *Generator {
-	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), subnetRandom: rand.New(rand.NewPCG(seed, 1)), settingsSource: rand.NewPCG(seed, 7), state: intent.NewStateAt(max(featureVersion, intent.FeatureVersion2))}
+	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), subnetRandom: rand.New(rand.NewPCG(seed, 1)), hasSharing: seed%3 == 1, settingsSource: rand.NewPCG(seed, 7), state: intent.NewStateAt(max(featureVersion, intent.FeatureVersion2))}
 }
 
 // RaiseFeatureVersion lets the later transactions use the fields of featureVersion, and returns the command that precedes them.
@@ -119,11 +120,11 @@ func (g *Generator) generateOperations() []*holdfastv1.Operation {
 	case draw < 33:
 		return []*holdfastv1.Operation{Put(g.generateNetwork())}
 	case draw < 40:
-		return []*holdfastv1.Operation{Put(&holdfastv1.SecurityGroup{Id: g.drawID(intent.KindSecurityGroup), Tenant: g.drawTenant()})}
+		return []*holdfastv1.Operation{Put(g.shareGroup(&holdfastv1.SecurityGroup{Id: g.drawID(intent.KindSecurityGroup), Tenant: g.drawTenant()}))}
 	case draw < 50:
 		return []*holdfastv1.Operation{Put(g.generateRouter())}
 	case draw < 65:
-		return []*holdfastv1.Operation{Put(g.generateRule())}
+		return []*holdfastv1.Operation{Put(g.nameSharedGroup(g.generateRule()))}
 	}
 	return []*holdfastv1.Operation{Put(g.generatePort())}
 }
@@ -181,12 +182,14 @@ func (g *Generator) generateNetwork() *holdfastv1.Network {
 	if g.hasServices() {
 		g.addNetworkServices(network)
 		g.addMetadataService(network)
+		g.addTrustedTenants(network)
 	}
 	return network
 }
 
 func (g *Generator) generateRouter() *holdfastv1.Router {
 	router := &holdfastv1.Router{Id: g.drawID(intent.KindRouter), Tenant: g.drawTenant()}
+	g.attachTrustingNetwork(router)
 	for _, resource := range g.listResources(intent.Filter{Kind: intent.KindNetwork, Tenant: router.Tenant}) {
 		network, mac := resource.GetNetwork(), g.drawMAC()
 		if network.Provider != nil && g.drawChance(90) {
@@ -258,6 +261,7 @@ func (g *Generator) generatePort() *holdfastv1.Port {
 	if g.hasServices() {
 		g.addPortServices(port, network)
 		g.addPortSettings(port)
+		g.joinSharedGroup(port)
 	}
 	return port
 }

@@ -72,6 +72,9 @@ func runSeed(t *testing.T, seed uint64, featureVersion uint32) {
 			t.Logf("changes:\n%s", strings.Join(r.changeLog, "\n"))
 		}
 	}()
+	if featureVersion >= intent.FeatureVersion5 {
+		r.generator.settingsRandom = rand.New(rand.NewPCG(seed, 7))
+	}
 	random, withoutFault := r.generator.random, func(change func() error) error { return change() }
 
 	// The backup has one tenant, so that the restored cluster allocates the numbers of the others again.

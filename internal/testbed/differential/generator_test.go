@@ -57,6 +57,8 @@ type generator struct {
 	world
 	random  *rand.Rand
 	idCount int
+	// settingsRandom draws the fields of settings_test.go. It is nil before feature version 5.
+	settingsRandom *rand.Rand
 	// pendingChanges is the rest of a permutation of all changes, so that a short run has every kind.
 	pendingChanges []func()
 }
@@ -322,5 +324,6 @@ func (g *generator) changeWorld() world {
 		g.pendingChanges[0]()
 		g.pendingChanges = g.pendingChanges[1:]
 	}
+	g.changeSettings()
 	return g.clone()
 }

@@ -118,6 +118,7 @@ func (o *oracle) beginChange(next world) {
 				o.recordMove(key, state.origins)
 			}
 		case o.isReassigned(tenant, key.tuple) || before.GetNetwork() != after.GetNetwork() || before.GetPortSecurityDisabled() != after.GetPortSecurityDisabled() || before.GetTenant() != after.GetTenant() ||
+			before.GetDisabled() != after.GetDisabled() ||
 			(previous.routers[tenant] == nil) != (next.routers[tenant] == nil) ||
 			!slices.Equal(previous.listInterfaces(key.portID), next.listInterfaces(key.portID)):
 			// The state may be gone by the time that such a change is undone.

@@ -165,7 +165,7 @@ func (w world) findAdmittingRules(portID, direction string, connection tuple) (r
 			(rule.IcmpType == nil || *rule.IcmpType == 8) && rule.GetIcmpCode() == 0 &&
 			(rule.PortMax == 0 || rule.PortMin <= portNumber && portNumber <= rule.PortMax) &&
 			(rule.RemoteCidr == "" || netip.MustParsePrefix(rule.RemoteCidr).Contains(remote)) &&
-			(rule.RemoteGroup == "" || w.isMember(rule.RemoteGroup, remote) && !w.isOfOtherTenant(port, remote)) {
+			(rule.RemoteGroup == "" || w.isMember(rule.RemoteGroup, remote, w.findRemoteTenant(port, remote))) {
 			rules = append(rules, rule)
 		}
 	}
@@ -177,22 +177,29 @@ func (w world) isForeign(port *holdfastv1.Port) bool {
 	return port.GetTenant() != "" && port.Tenant != w.getTenant(port)
 }
 
-// isOfOtherTenant reports whether a port of another tenant than that of port has address in its routing domain.
-// For a foreign port that also holds if no port there has it.
-func (w world) isOfOtherTenant(port *holdfastv1.Port, address netip.Addr) bool {
+// anyTenant is the tenant of every address before feature version 4.
+const anyTenant = "*"
+
+// findRemoteTenant returns the tenant of the port that has address in the routing domain of port.
+// Without one it returns the tenant of port, or "" for a foreign port.
+func (w world) findRemoteTenant(port *holdfastv1.Port, address netip.Addr) string {
 	host := w.getTenant(port)
-	owner := w.findOwner(host, address)
-	if owner == nil || owner.Network != port.Network && w.routers[host] == nil {
-		return w.hasVersion4Flows && w.isForeign(port)
+	switch owner := w.findOwner(host, address); {
+	case !w.hasVersion4Flows:
+		return anyTenant
+	case owner != nil && (owner.Network == port.Network || w.routers[host] != nil):
+		return cmp.Or(owner.Tenant, host)
+	case w.isForeign(port):
+		return ""
 	}
-	return w.hasVersion4Flows && cmp.Or(owner.Tenant, host) != cmp.Or(port.Tenant, host)
+	return host
 }
 
-// isMember reports whether address is an IP of a port of group, or a single address among its pairs.
-func (w world) isMember(group string, address netip.Addr) bool {
+// isMember reports whether address is an IP of a port of group and of tenant, or a single address among its pairs.
+func (w world) isMember(group string, address netip.Addr, tenant string) bool {
 	text := address.String()
 	for _, port := range w.ports {
-		if slices.Contains(port.SecurityGroups, group) && (slices.Contains(port.Ips, text) ||
+		if slices.Contains(port.SecurityGroups, group) && (tenant == anyTenant || tenant == cmp.Or(port.Tenant, w.getTenant(port))) && (slices.Contains(port.Ips, text) ||
 			slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool { return pair.Cidr == text+"/32" })) {
 			return true
 		}

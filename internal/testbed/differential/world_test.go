@@ -109,7 +109,7 @@ func (w world) findOwner(tenant string, address netip.Addr) *holdfastv1.Port {
 
 // findBoundPort returns the port that forwards through v, or nil.
 func (w world) findBoundPort(v vif) *holdfastv1.Port {
-	if port := w.ports[w.bindings[v]]; port.GetHypervisor() == v.getHypervisor() {
+	if port := w.ports[w.bindings[v]]; port.GetHypervisor() == v.getHypervisor() && !port.Disabled {
 		return port
 	}
 	return nil

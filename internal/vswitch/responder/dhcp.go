@@ -96,12 +96,12 @@ func (r *Responder) findLease(port *localPort) *lease {
 }
 
 // encodeRoutes returns the elements of the option of RFC 3442, or nil if the router option says as much.
-// A next hop in another CIDR of the network is on the same link, and gets a route that says so.
+// A next hop outside the subnet is on the same link, and gets a route that says so.
 // If those do not fit into one option, the next hops of each CIDR share one.
 func (l *lease) encodeRoutes() (encoded [][]byte) {
 	var onLink []entry.Prefix
 	for _, route := range l.routes {
-		if host := (entry.Prefix{IP: route.NextHop, Length: 32}); !l.subnet.Contains(route.NextHop) && !slices.Contains(onLink, host) {
+		if host := (entry.Prefix{IP: route.NextHop, Length: 32}); route.NextHop != entry.OnLinkNextHop && !l.subnet.Contains(route.NextHop) && !slices.Contains(onLink, host) {
 			onLink = append(onLink, host)
 		}
 	}
@@ -118,7 +118,7 @@ func (l *lease) encodeRoutes() (encoded [][]byte) {
 func (l *lease) mergeWithinCIDRs(hosts []entry.Prefix) (merged []entry.Prefix) {
 	for _, host := range hosts {
 		index := slices.IndexFunc(merged, func(prefix entry.Prefix) bool { return l.cidrs.findCIDR(prefix.IP) == l.cidrs.findCIDR(host.IP) })
-		if index < 0 {
+		if index < 0 || !slices.ContainsFunc(l.cidrs, func(cidr entry.GuestRoute) bool { return cidr.Destination.Contains(host.IP) }) {
 			merged = append(merged, host)
 			continue
 		}
@@ -140,6 +140,9 @@ func (l *lease) encodeRoutesWith(onLink []entry.Prefix) (encoded [][]byte) {
 		routes = append(routes, entry.GuestRoute{Destination: prefix})
 	}
 	for _, route := range append(routes, l.routes...) {
+		if route.NextHop == entry.OnLinkNextHop {
+			route.NextHop = 0
+		}
 		length := route.Destination.Length
 		encoded = append(encoded, slices.Concat([]byte{length}, encodeIP(route.Destination.IP)[:(length+7)/8], encodeIP(route.NextHop)))
 	}

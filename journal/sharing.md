@@ -1,0 +1,31 @@
+# Sharing between tenants
+
+## Problem
+
+Neutron accepts a router on another project's network, another project's group on a port or as a remote, and address pairs in another project's network. Octavia needs the last two. Holdfast rejected all of them, because three mechanisms assumed that a group and a routing domain have one tenant: the priorities of conjunctions, the tenant of a remote address, and the bounds on a transaction's cost.
+
+## Groups
+
+A conjunction's priority comes from its group's index in the tenant. A port in two tenants' groups with equal indexes would have two flows with one match and priority.
+
+| Option | Outcome |
+|---|---|
+| The driver copies a shared group into each project | The copies' members would not admit each other. Not built. |
+| A shared group's members match any tenant, as in Neutron | Any port with a member's IP in another tenant's network would pass for it. Not built. |
+| **Shared groups take the indexes above 60,000, and each member keeps its port's tenant** | No flow changes its form. It limits a cluster to 5,535 shared groups. Changing `shared` rewrites the group's ports and rules. |
+
+Members in a provider network are the exception, and match any tenant. A switch has no entry for another tenant's public address, so it cannot tell whose it is.
+
+## The tenant of a remote address
+
+An IPv4 neighbor names its tenant only if that is not its network's. The lookup otherwise left the port's own tenant, or 0 for a foreign port. With a router across tenants, the first would let a port pass for a member that has its IP in an unrelated network. With a shared group, the second would match no member.
+
+A flow for each neighbor would add one for each port of the cloud, and a flow for each network one for each of those. Instead, a foreign port has one flow with its network's tenant, and only a router across tenants has one for each network. IPv6 neighbors already name their tenant.
+
+## Cost
+
+The usage of a tenant bounds what its transaction can do to the views, and the tenants of a speculation bound what it reads. Neither holds for a tenant that shares a group or a routing domain, which its usage now counts. Each transaction of such a tenant is measured exactly, by scanning the ports of the networks and groups that it changes, and a large one executes in the apply loop. Other tenants pay nothing.
+
+## Not built
+
+A router connects all CIDRs of a network, so a CIDR without an interface must not overlap another network of the router. Leaving it out is not enough: its ports could still send to the router from addresses that belong to the other network, and the lookup of owners would find that network's ports for them. Both need flows that depend on the port's CIDR and the router together. Two routers on one network, an interface in a provider network and two next hops for one destination are also still rejected.
