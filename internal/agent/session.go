@@ -168,7 +168,14 @@ func (s *session) handleStatus(status *protocol.Status) {
 
 // reportWrite sends a probe once the switch has what has been received.
 func (s *session) reportWrite() {
-	s.agent.table.flush(false)
+	if s.agent.table.pacer.isActive() {
+		s.requestReport() // The master may be measuring the round trip, which a held write must not lengthen.
+	}
+	s.agent.table.flushForWait(s.ctx)
+	s.requestReport()
+}
+
+func (s *session) requestReport() {
 	s.isReportRequested.Store(true)
 	s.update(func(*selector) { s.contact.nextProbe = 0 })
 }

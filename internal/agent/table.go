@@ -36,6 +36,7 @@ type table struct {
 	preview  *reconcile.Input
 	target   vswitch.Switch
 	host     vswitch.Host // nil for a simulated switch.
+	pacer    *pacer       // nil for a simulated switch.
 	pipeline *pipeline.Pipeline
 	bindings vswitch.Bindings // Those of pipeline.
 	retained retainedInput
@@ -66,7 +67,7 @@ type table struct {
 
 func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logger) (*table, error) {
 	t := &table{
-		input: &reconcile.Input{}, target: target, pipeline: pipeline.New(), logger: logger,
+		input: &reconcile.Input{}, target: target, pacer: newPacer(target), pipeline: pipeline.New(), logger: logger,
 		retained: retainedInput{directory: runtimeDirectory, logger: logger}, writeLock: make(chan struct{}, 1), changeSignal: make(chan struct{}, 1),
 	}
 	t.needsSynchronize.Store(true)

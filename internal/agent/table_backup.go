@@ -32,7 +32,7 @@ func (l *link) handleBackupDelta(payload []byte) error {
 	a.table.receiveBackupDelta(delta)
 	if delta.RequestsProbe {
 		a.background.Go(func() {
-			a.table.flush(false)
+			a.table.flushForWait(l.ctx)
 			l.update(func(s *selector) { s.reportSwitch(l.contact) })
 		})
 	}

@@ -60,6 +60,7 @@ func (t *table) takeWrite() *write {
 	t.pending = nil
 	if next != nil {
 		next.batch.Fence = t.input.GetFence()
+		t.updateLocalPorts(next)
 		// The Probe that reports this version must also report the problems that it causes.
 		if next.affectsRequirements && t.host != nil {
 			t.host.SetRequirements(collectRequirements(t.input.Select(hasRequirements)))
@@ -87,6 +88,7 @@ func (t *table) performWrite(next *write, mode vswitch.SynchronizeMode) (differe
 	}
 	defer t.continueSlices(err)
 	t.recordResult(err)
+	t.pacer.recordWrite(next, err)
 	return difference, err
 }
 
@@ -204,10 +206,15 @@ func (t *table) writeBindings() bool {
 
 func (t *table) writeContinuously(ctx context.Context) {
 	var retry <-chan time.Time
+	pacingTimer, misses := t.pacer.getEvents()
 	for {
 		select {
 		case <-t.changeSignal:
-			t.flush(false)
+			t.flushIfDue(true, nil)
+		case <-pacingTimer:
+			t.flushIfDue(false, nil)
+		case miss := <-misses:
+			t.flushIfDue(false, miss)
 		case <-t.target.Invalidated():
 			if t.host == nil || t.host.TakeReadBackRequest() || !t.writeBindings() {
 				t.repair()

@@ -97,6 +97,9 @@ type Switch struct {
 	initialPorts  atomic.Pointer[responder.Relocation]
 	sequenceCheck sequenceCheck
 	lateRepairs   lateRepairs
+	// revalidationCost is a time.Duration. See measureRevalidation.
+	revalidationCost atomic.Int64
+	misses           chan *vswitch.Miss
 
 	metadata          metadataPort
 	maintenance       maintenance
@@ -157,6 +160,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	if config.Metadata != nil {
 		s.metadata.proxy = metadata.NewProxy(*config.Metadata, logger)
 	}
+	s.misses = make(chan *vswitch.Miss, packetQueueLength)
 	s.observation, s.auxiliaryErrors = &observation{}, map[auxiliaryTask]string{}
 	s.migrationSignal, s.portSignal, s.relocationSignal = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.relocationPackets = make(chan responder.Packet, relocationQueueLength)
@@ -192,6 +196,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.workers.Go(func() { s.limitConnections(lifetime) })
 	s.workers.Go(func() { s.flushContinuously(lifetime) })
 	s.workers.Go(func() { s.guardMegaflows(lifetime) })
+	s.workers.Go(func() { s.measureRevalidation(lifetime) })
 	s.workers.Go(func() { s.respondContinuously(lifetime) })
 	s.workers.Go(func() { s.transferContinuously(lifetime) })
 	s.workers.Go(func() { s.repairLateTransfers(lifetime) })

@@ -30,9 +30,11 @@ func hashContent(f openflow.Flow) uint64 {
 
 func encodeFlow(f flow.Flow) openflow.Flow {
 	encoded := openflow.EncodeRule(f.Expand())
-	encoded.Cookie = cookiePrefix | encoded.ComputeID().Lo%shardCount
+	encoded.Cookie = getCookie(encoded)
 	return encoded
 }
+
+func getCookie(f openflow.Flow) uint64 { return cookiePrefix | f.ComputeID().Lo%shardCount }
 
 // readTable dumps all flows but the learned ones, and remembers them as installed.
 func (l *link) readTable() ([]openflow.Flow, error) {

@@ -93,8 +93,9 @@ type exchange struct {
 	firstXID, count uint32
 	version         uint8
 	requests        []byte
-	bodies          [][]byte // Of the replies to the last request.
-	rejection       *Error   // The first one.
+	bodies          [][]byte // Of the replies to the last request, or with keepsAllReplies of all multipart replies.
+	keepsAllReplies bool
+	rejection       *Error // The first one.
 	complete        chan struct{}
 }
 
@@ -274,6 +275,9 @@ func (c *Connection) deliverReply(messageType uint8, xid uint32, body []byte) {
 		request.rejection = &Error{wire.Uint16(body), wire.Uint16(body[2:]), xid - request.firstXID}
 	}
 	if xid+1 != request.getNextXID() {
+		if request.keepsAllReplies && messageType == typeMultipartReply {
+			request.bodies = append(request.bodies, body[multipartHeaderLength:])
+		}
 		return
 	}
 	if messageType == typeMultipartReply {

@@ -10,6 +10,8 @@ import (
 const (
 	multipartHeaderLength = 8
 	multipartMore         = 1
+	// aggregateLength covers the counts of packets, bytes and flows.
+	aggregateLength = 20
 
 	multipartFlow        = 1
 	multipartAggregate   = 2
@@ -171,9 +173,51 @@ func newMultipartHeader(multipartType uint16) []byte {
 }
 
 func newFlowQuery(multipartType uint16, cookie, cookieMask uint64) []byte {
-	body := appendAnyOutput(append(newMultipartHeader(multipartType), allTables, 0, 0, 0))
+	return newFilteredQuery(multipartType, Flow{Table: allTables, Cookie: cookie}, cookieMask)
+}
+
+func newFilteredQuery(multipartType uint16, filter Flow, cookieMask uint64) []byte {
+	body := appendAnyOutput(append(newMultipartHeader(multipartType), filter.Table, 0, 0, 0))
 	body = wire.AppendUint32(body, 0) // Padding.
-	return appendMatch(wire.AppendUint64(wire.AppendUint64(body, cookie), cookieMask), nil)
+	return appendMatch(wire.AppendUint64(wire.AppendUint64(body, filter.Cookie), cookieMask), filter.Match)
+}
+
+// countFlows returns the number of flows whose cookie equals cookie in the bits of cookieMask.
+func (c *Connection) countFlows(cookie, cookieMask uint64) (uint64, error) {
+	replies, err := c.call(typeMultipartRequest, newFlowQuery(multipartAggregate, cookie, cookieMask))
+	if err != nil {
+		return 0, err
+	}
+	if len(replies[0]) < aggregateLength {
+		return 0, errTruncated
+	}
+	return uint64(wire.Uint32(replies[0][16:])), nil
+}
+
+// CountPackets returns, for each of filters, the packets of the flows with its table, at least its match, and its cookie
+// unless that is 0. Open vSwitch visits every flow with that cookie, or else every flow of the table that has those match fields.
+func (c *Connection) CountPackets(filters []Flow) ([]uint64, error) {
+	request := c.newExchange()
+	request.keepsAllReplies = true
+	for _, filter := range filters {
+		var cookieMask uint64
+		if filter.Cookie != 0 {
+			cookieMask = math.MaxUint64
+		}
+		request.add(typeMultipartRequest, newFilteredQuery(multipartAggregate, filter, cookieMask))
+	}
+	replies, err := c.runExchange(request)
+	if err != nil {
+		return nil, err
+	}
+	if len(replies) != len(filters) || slices.ContainsFunc(replies, func(reply []byte) bool { return len(reply) < aggregateLength }) {
+		return nil, errTruncated
+	}
+	counts := make([]uint64, len(replies))
+	for index, reply := range replies {
+		counts[index] = wire.Uint64(reply)
+	}
+	return counts, nil
 }
 
 // CountFlows returns the number of flows in all tables, without the learned ones.
@@ -182,14 +226,8 @@ func (c *Connection) CountFlows() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	replies, err := c.call(typeMultipartRequest, newFlowQuery(multipartAggregate, 0, 0))
-	if err != nil {
-		return 0, err
-	}
-	if len(replies[0]) < 20 {
-		return 0, errTruncated
-	}
-	return uint64(max(0, int(wire.Uint32(replies[0][16:]))-len(learned))), nil
+	flowCount, err := c.countFlows(0, 0)
+	return flowCount - min(flowCount, uint64(len(learned))), err
 }
 
 // DumpFlows returns the flows whose cookie equals cookie in the bits of cookieMask.

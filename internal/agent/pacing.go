@@ -1,0 +1,166 @@
+package agent
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/pacing"
+	"github.com/nalora-cloud/holdfast/internal/wait"
+)
+
+// pacer holds the pending write of a switch with a large cache until a pacing.Scheduler finds it due.
+// Only the writer's own flushes and those for waits are held. The others, such as a failover's, write at once.
+type pacer struct {
+	cache vswitch.Cache
+	// timer wakes the writer for the scheduler.
+	timer *time.Timer
+
+	// table.writeLock guards these fields.
+	scheduler *pacing.Scheduler
+	batch     vswitch.Batch
+	previous  []flow.Flow
+	// hasLocalPorts means that scheduler has the local ports of the last write.
+	hasLocalPorts bool
+
+	// heldWaiters belongs to the writer. It takes them from newWaiters, and closes them after its next flush.
+	heldWaiters []chan struct{}
+	mutex       sync.Mutex
+	newWaiters  []chan struct{}
+}
+
+// newPacer returns nil for a switch without a cache.
+func newPacer(target vswitch.Switch) *pacer {
+	cache, hasCache := target.(vswitch.Cache)
+	if !hasCache {
+		return nil
+	}
+	return &pacer{cache: cache, scheduler: pacing.New(cache), timer: time.NewTimer(0)}
+}
+
+func (p *pacer) isActive() bool { return p != nil && p.cache.GetRevalidationCost() > 0 }
+
+// getEvents returns the channels on which the writer must receive for the pacer.
+func (p *pacer) getEvents() (timer <-chan time.Time, misses <-chan *vswitch.Miss) {
+	if p == nil {
+		return nil, nil
+	}
+	return p.timer.C, p.cache.Misses()
+}
+
+// flushForWait is flush, within the bound on the rate of urgent writes. It also returns when ctx ends.
+func (t *table) flushForWait(ctx context.Context) {
+	p := t.pacer
+	if !p.isActive() {
+		t.flush(false)
+		return
+	}
+	written := make(chan struct{})
+	p.mutex.Lock()
+	p.newWaiters = append(p.newWaiters, written)
+	p.mutex.Unlock()
+	wait.Signal(t.changeSignal)
+	select {
+	case <-written:
+	case <-ctx.Done():
+	}
+}
+
+// flushIfDue is the writer's reaction to a change of the input or a new waiter if isChanged, to miss unless it is nil, or to the timer.
+func (t *table) flushIfDue(isChanged bool, miss *vswitch.Miss) {
+	p := t.pacer
+	if p == nil {
+		t.flush(false)
+		return
+	}
+	p.mutex.Lock()
+	waiters := p.newWaiters
+	p.newWaiters = nil
+	p.mutex.Unlock()
+	p.heldWaiters = append(p.heldWaiters, waiters...)
+
+	t.writeLock <- struct{}{}
+	if p.isActive() && !t.needsSynchronize.Load() {
+		if isChanged || len(t.changeSignal) > 0 {
+			t.examinePending()
+		}
+		if len(waiters) > 0 {
+			p.scheduler.AddWait()
+		}
+		if miss != nil && p.scheduler.AddMiss(miss) {
+			p.replayMisses(miss)
+		}
+		now := time.Now()
+		if due, nextCall := p.scheduler.GetDueTime(now); due.After(now) {
+			p.timer.Reset(time.Until(nextCall))
+			<-t.writeLock
+			return
+		}
+		// A flush would take a change that has arrived since examinePending.
+		if !isChanged && !p.scheduler.HasPending() && len(p.heldWaiters) == 0 {
+			<-t.writeLock
+			return
+		}
+	}
+	t.flushAndUnlock(false)
+	for _, waiter := range p.heldWaiters {
+		close(waiter)
+	}
+	p.heldWaiters = nil
+}
+
+// examinePending passes the pending write to the scheduler. It requires writeLock.
+func (t *table) examinePending() {
+	p := t.pacer
+	p.batch.Puts, p.batch.Deletes, p.previous = p.batch.Puts[:0], p.batch.Deletes[:0], p.previous[:0]
+	t.mutex.Lock()
+	t.updateLocalPorts(t.pending)
+	if t.pending != nil && !p.scheduler.IsLarge() {
+		if removed, added := t.pending.backlog.GetDifference(); len(removed)+len(added) > pacing.MaxExaminedCount {
+			p.scheduler.SetLargePending()
+		} else {
+			t.pipeline.Diff(removed, added, &p.batch)
+			p.previous = t.appendFlows(p.previous, removed)
+		}
+	}
+	t.mutex.Unlock()
+	if !p.scheduler.IsLarge() {
+		p.scheduler.SetPending(time.Now(), &p.batch, p.previous)
+	}
+}
+
+func (t *table) appendFlows(flows []flow.Flow, records []entry.Record) []flow.Flow {
+	for _, record := range records {
+		flows = t.pipeline.AppendFlows(flows, record)
+	}
+	return flows
+}
+
+// updateLocalPorts passes the local ports to the scheduler if next, which may be nil, can change them. It requires writeLock and mutex.
+func (t *table) updateLocalPorts(next *write) {
+	if p := t.pacer; p != nil && (!p.hasLocalPorts || next != nil && next.affectsRequirements) {
+		p.hasLocalPorts = true
+		p.scheduler.SetLocalPorts(time.Now(), t.input.Select(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionLocalPorts }))
+	}
+}
+
+// recordWrite follows the write of next, whose result is err. It requires writeLock.
+func (p *pacer) recordWrite(next *write, err error) {
+	if p == nil {
+		return
+	}
+	batch := &next.batch
+	if err != nil || next.isWholeTable {
+		batch = nil
+	}
+	p.replayMisses(p.scheduler.RecordWrite(time.Now(), batch)...)
+}
+
+func (p *pacer) replayMisses(misses ...*vswitch.Miss) {
+	for _, miss := range misses {
+		_ = p.cache.ReplayMiss(miss) // The guest repeats its packet.
+	}
+}

@@ -1,0 +1,61 @@
+package flow
+
+// MissPoint is a table that drops a packet for lack of a remote port's or a rule's flow. A switch
+// that delays such flows reports these packets, and passes them through the table again after its write.
+type MissPoint struct {
+	Table Table
+	// Matches excludes the lookups that return to a caller, and so drop nothing.
+	Matches []Match
+	// ReplayTable is where the stage begins.
+	ReplayTable Table
+}
+
+// MissPriority is above the flow that drops, and below each other flow that can match at a MissPoint.
+const MissPriority = priorityDefault + 1
+
+// MissPoints lists the MissPoint of the rules, that of the neighbors, and that of the ports' locations.
+var MissPoints = []MissPoint{
+	{TableGroups, nil, TablePortContext},
+	{TableNeighbors, []Match{matchExact(RegisterLookup, lookupNone)}, TableNeighbors},
+	{TableRemoteSwitch, nil, TableRemoteSwitch},
+}
+
+// NewRule returns the flow, without actions, for the packets of the ports whose slot has the value slotBits under slotMask.
+func (p MissPoint) NewRule(slotBits, slotMask uint64) Rule {
+	return Rule{Table: p.Table, Priority: MissPriority, Matches: append([]Match{matchMasked(RegisterSlot, slotBits, slotMask)}, p.Matches...)}
+}
+
+// NewReplayActions restores the pipeline fields of a packet that missed at p, and repeats its stage.
+func (p MissPoint) NewReplayActions(values *Values) (actions []Action) {
+	for field := FieldRegister0; field <= FieldMetadata; field++ {
+		if value := values[field].Low; value != 0 {
+			actions = append(actions, SetField{field, value})
+		}
+	}
+	return append(actions, Resubmit{p.ReplayTable})
+}
+
+// GetAddressLookup returns the match of the neighbor flows, in any network, that has the address of a member's or a
+// neighbor's flow. Every tracked packet from or to that address passes one of them, for its owner.
+func (r Rule) GetAddressLookup() (lookup Rule, found bool) {
+	for _, match := range r.Matches {
+		isAddress := match.Field == FieldConntrackSourceIP || match.Field == FieldConntrackDestinationIP || match.Field == RegisterNeighborIP
+		if isAddress && match.IsExact() {
+			return Rule{Table: TableNeighbors, Matches: []Match{matchExact(RegisterNeighborIP, match.Value.Low)}}, true
+		}
+	}
+	return Rule{}, false
+}
+
+// GetConjunctionLookup returns the match of the flow that counts the packets of the conjunction that r is a clause of.
+func (r Rule) GetConjunctionLookup() (lookup Rule, clause uint8, found bool) {
+	if len(r.Actions) == 1 {
+		if conjunction, isClause := r.Actions[0].(Conjunction); isClause {
+			return Rule{Table: r.Table, Matches: []Match{matchExact(FieldConjunctionID, uint64(conjunction.ID))}}, conjunction.Clause, true
+		}
+	}
+	return Rule{}, 0, false
+}
+
+// HasRules reports whether the table has the flows of security rules and of the members of groups.
+func (t Table) HasRules() bool { return t == TableEgressRules || t == TableIngressRules }

@@ -1,0 +1,104 @@
+package pacing
+
+import (
+	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// change is the addition, modification or deletion of one flow.
+type change struct {
+	// put is zero for a deletion, and previous for an addition.
+	put, previous flow.Flow
+	// rule is the expansion of previous, or else of put.
+	rule       flow.Rule
+	since      time.Time
+	generation uint64
+	isUrgent   bool
+	// usage is nil unless the change becomes urgent when a flow's counter shows a packet.
+	usage *usageCheck
+}
+
+func newChange(now time.Time, put, previous flow.Flow) *change {
+	created := &change{put: put, previous: previous, since: now}
+	if created.isAddition() {
+		created.rule = put.Expand()
+	} else {
+		created.rule = previous.Expand()
+	}
+	return created
+}
+
+func (c *change) isAddition() bool { return c.previous == flow.Flow{} }
+
+func (c *change) isDeletion() bool { return c.put == flow.Flow{} }
+
+// findMissTable returns the table that drops a packet which lacks a flow of table.
+func findMissTable(table flow.Table) (missTable flow.Table, found bool) {
+	if table.HasRules() {
+		return flow.TableGroups, true
+	}
+	for _, point := range flow.MissPoints {
+		if point.Table == table && table != flow.TableGroups {
+			return table, true
+		}
+	}
+	return 0, false
+}
+
+// classifyChanges decides what makes each of fresh urgent.
+func (s *Scheduler) classifyChanges(now time.Time, fresh []*change) {
+	var vacated map[flow.Match]bool
+	for _, current := range fresh {
+		_, mayWait := findMissTable(current.rule.Table)
+		conjunction, clause, isClause := current.rule.GetConjunctionLookup()
+		address, hasAddress := current.rule.GetAddressLookup()
+		switch {
+		case !mayWait:
+			s.markUrgent(current)
+		case current.isAddition():
+			if !s.cache.IsReportingMisses() || s.hasRecentMiss(now, current.rule) {
+				s.markUrgent(current)
+			}
+		case isClause && clause == 1 && hasAddress:
+			if vacated == nil {
+				vacated = s.collectVacatedAddresses()
+			}
+			current.usage = &usageCheck{counter: vswitch.Counter{Rule: address}, isRevocation: true, isSuspended: vacated[address.Matches[0]]}
+		case isClause:
+			current.usage = &usageCheck{counter: vswitch.Counter{Rule: conjunction}, isRevocation: true}
+		case current.rule.Table.HasRules() || !current.isDeletion():
+			current.usage = &usageCheck{counter: vswitch.Counter{Rule: current.rule, IsExact: true}, isRevocation: current.rule.Table.HasRules()}
+		}
+		// What remains is the deletion of a remote port's address or location. Its own switch drops its packets.
+	}
+	for _, current := range fresh {
+		if address, found := getNeighborAddress(current); found && !current.isDeletion() {
+			s.resumeUsageChecks(address)
+		}
+	}
+}
+
+func getNeighborAddress(current *change) (address flow.Match, found bool) {
+	if current.rule.Table.HasRules() {
+		return address, false
+	}
+	lookup, found := current.rule.GetAddressLookup()
+	if !found {
+		return address, false
+	}
+	return lookup.Matches[0], true
+}
+
+// collectVacatedAddresses returns the addresses whose port is being deleted, and that no other port is getting.
+func (s *Scheduler) collectVacatedAddresses() map[flow.Match]bool {
+	isVacated := map[flow.Match]bool{}
+	for _, current := range s.changes {
+		if address, found := getNeighborAddress(current); found {
+			wasVacated, isKnown := isVacated[address]
+			isVacated[address] = current.isDeletion() && (wasVacated || !isKnown)
+		}
+	}
+	return isVacated
+}

@@ -1,0 +1,112 @@
+package pacing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+const (
+	// A packet that was dropped up to recentMissAge before its flow arrived makes that flow urgent.
+	recentMissCount, recentMissAge = 64, time.Second
+	// maxHeldMissCount bounds the packets that wait for one write.
+	maxHeldMissCount = 128
+	// Until its revalidation, the cache still drops the packets of a written flow. They are
+	// replayed for the cost of a revalidation plus replayMargin.
+	replayMargin = 100 * time.Millisecond
+	// slotQuarantine is the time after a slot has lost its port during which the cache may still report that port's packets.
+	slotQuarantine = 2 * MaxDelay
+)
+
+// missMatcher relates dropped packets to the flows that they lack.
+type missMatcher struct {
+	recent []*vswitch.Miss
+	// held are the packets that wait for the pending write.
+	held []*vswitch.Miss
+	// written has the additions of the last write that had any, until writtenExpiry.
+	written       []*change
+	writtenExpiry time.Time
+	// isReplayed has a hash of each frame that was replayed since that write. It ends the loop of a packet that misses again.
+	isReplayed map[uint64]bool
+}
+
+func getSlot(miss *vswitch.Miss) uint16 { return uint16(miss.Fields[flow.RegisterSlot].Low) }
+
+// isLacking reports whether rule may let miss pass. A clause of a conjunction counts by itself.
+func (s *Scheduler) isLacking(miss *vswitch.Miss, rule flow.Rule) bool {
+	if missTable, found := findMissTable(rule.Table); !found || missTable != miss.Table {
+		return false
+	}
+	// The miss follows the port's last group, so the registers of the evaluation of each group are gone.
+	isAfterRules := miss.Table == flow.TableGroups
+	for _, match := range rule.Matches {
+		switch isRegister := match.Field >= flow.FieldRegister0 && match.Field <= flow.FieldRegister15; {
+		case isAfterRules && match.Field == flow.RegisterGroup:
+			if !slices.Contains(s.ports.bySlot[getSlot(miss)].groups, uint32(match.Value.Low)) {
+				return false
+			}
+		case isAfterRules && isRegister && match.Field != flow.RegisterTenant:
+		case miss.Fields[match.Field].And(match.Mask) != match.Value:
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Scheduler) hasRecentMiss(now time.Time, rule flow.Rule) bool {
+	return slices.ContainsFunc(s.misses.recent, func(miss *vswitch.Miss) bool { return now.Sub(miss.Time) < recentMissAge && s.isLacking(miss, rule) })
+}
+
+// AddMiss makes the pending flows that miss lacks urgent. It returns true if the caller should replay it now.
+// A packet that was dropped before the agent had its flow is never replayed.
+func (s *Scheduler) AddMiss(miss *vswitch.Miss) (isReplayDue bool) {
+	m := &s.misses
+	m.recent = append(m.recent[max(0, len(m.recent)+1-recentMissCount):], miss)
+	isHeld := false
+	for _, current := range s.changes {
+		if current.isAddition() && s.isLacking(miss, current.rule) {
+			s.markUrgent(current)
+			isHeld = isHeld || !miss.Time.Before(current.since)
+		}
+	}
+	if isHeld && len(m.held) < maxHeldMissCount {
+		m.held = append(m.held, miss)
+	}
+	return !isHeld && miss.Time.Before(m.writtenExpiry) && slices.ContainsFunc(m.written, func(written *change) bool {
+		return s.isLacking(miss, written.rule) && !miss.Time.Before(written.since)
+	}) && s.claimReplay(miss)
+}
+
+func (s *Scheduler) claimReplay(miss *vswitch.Miss) bool {
+	hash := xxh3.HashSeed(miss.Frame, uint64(miss.Table))
+	if s.misses.isReplayed[hash] || miss.Time.Sub(s.ports.releaseTimes[getSlot(miss)]) < slotQuarantine {
+		return false
+	}
+	s.misses.isReplayed[hash] = true
+	return true
+}
+
+// releaseMisses returns the packets that have waited for the write of batch.
+func (s *Scheduler) releaseMisses(now time.Time, batch *vswitch.Batch) []*vswitch.Miss {
+	m := &s.misses
+	held := m.held
+	m.held = nil
+	if batch == nil {
+		return nil
+	}
+	var written []*change
+	for _, current := range s.changes {
+		if current.isAddition() {
+			written = append(written, current)
+		}
+	}
+	if len(written) == 0 {
+		return nil
+	}
+	m.written, m.writtenExpiry, m.isReplayed = written, now.Add(s.cache.GetRevalidationCost()+replayMargin), map[uint64]bool{}
+	return slices.DeleteFunc(held, func(miss *vswitch.Miss) bool { return !s.claimReplay(miss) })
+}
