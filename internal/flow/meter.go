@@ -27,6 +27,12 @@ const (
 	meterBaseIngress   = 500000
 )
 
+// firstMissMeter starts the meters of the flows of a MissPoint.
+const firstMissMeter = 900001
+
+// GetMissMeter returns the meter with index among those of the flows of a MissPoint.
+func GetMissMeter(index uint32) Meter { return Meter{firstMissMeter + index} }
+
 // ListPortMeters returns the meters that the flows of the port in slot can use.
 func ListPortMeters(slot uint16) (meters []Meter) {
 	for _, base := range [...]uint32{meterBaseAgent, meterBaseARP, meterBaseBroadcast, meterBaseMetadata, meterBaseEgress, meterBaseIngress} {
@@ -82,6 +88,8 @@ func (m MeterConfig) GetLimit() (rate, burst uint32) {
 	switch {
 	case m.LimitsBandwidth():
 		return m.Kbps, m.BurstKbit
+	case m.ID >= firstMissMeter:
+		return 50, 100
 	case m.ID > meterBaseMetadata:
 		return 2000, 2000
 	case m.ID <= entry.MaxSlot || m.ID > meterBaseBroadcast:

@@ -25,6 +25,18 @@ func (p MissPoint) NewRule(slotBits, slotMask uint64) Rule {
 	return Rule{Table: p.Table, Priority: MissPriority, Matches: append([]Match{matchMasked(RegisterSlot, slotBits, slotMask)}, p.Matches...)}
 }
 
+// NewMissValues returns the fields that the flows of a MissPoint can match. matches are those of the packet-in, and frame has an Ethernet header.
+func NewMissValues(matches []Match, frame []byte) (values Values) {
+	for _, match := range matches {
+		// An unknown field decodes as FieldConjunctionID, which no packet has.
+		if match.Field != FieldConjunctionID {
+			values.Set(match.Field, match.Value)
+		}
+	}
+	values[FieldEthDestination], values[FieldEthType] = Bits{Low: wire.Uint64(frame) >> 16}, Bits{Low: uint64(wire.Uint16(frame[12:]))}
+	return values
+}
+
 // NewReplayActions restores the pipeline fields of a packet that missed at p, and repeats its stage.
 func (p MissPoint) NewReplayActions(values *Values) (actions []Action) {
 	for field := FieldRegister0; field <= FieldMetadata; field++ {

@@ -28,6 +28,8 @@ const (
 	probeRate = 1000
 	// A stream has stopped if the reference stream has delivered silenceLength packets since its last one.
 	silenceLength = 150
+	// A stream has started once runLength packets in a row have arrived. The agent may pass on some earlier ones.
+	runLength     = 20
 	effectTimeout = time.Minute
 	// A single packet is sent singlePacketDelay after the acknowledgement of its rule, and is lost after singlePacketTimeout.
 	singlePacketDelay, singlePacketTimeout = 20 * time.Millisecond, time.Second
@@ -44,9 +46,12 @@ func (h *hypervisor) startProbes(ctx context.Context) {
 func (h *hypervisor) waitForEffect(ctx context.Context, udpPort int, isAdmitted bool, start time.Time) (time.Time, error) {
 	for time.Since(start) < effectTimeout {
 		arrivals, last := h.packets.listArrivals(udpPort, start), start
-		if len(arrivals) > 0 && isAdmitted {
-			return arrivals[0], nil
-		} else if len(arrivals) > 0 {
+		for index := 0; isAdmitted && index+runLength < len(arrivals); index++ {
+			if len(h.packets.listArrivals(referenceProbe, arrivals[index]))-len(h.packets.listArrivals(referenceProbe, arrivals[index+runLength])) <= runLength+1 {
+				return arrivals[index], nil
+			}
+		}
+		if len(arrivals) > 0 {
 			last = arrivals[len(arrivals)-1]
 		}
 		if !isAdmitted && len(h.packets.listArrivals(referenceProbe, last)) > silenceLength {

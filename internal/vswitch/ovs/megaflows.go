@@ -80,6 +80,7 @@ func (s *Switch) guardMegaflows(ctx context.Context) {
 		if !isDefective {
 			isDefective, err = guard.isDatapathDefective()
 		}
+		s.hasDefectiveDatapath.Store(isDefective)
 		if isDefective && s.isOwned.Load() {
 			err = guard.flushAfterModification()
 		}

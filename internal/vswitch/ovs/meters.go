@@ -99,7 +99,11 @@ func (s *Switch) repairMeters(link *link) error {
 	if err != nil {
 		return err
 	}
-	wrong := slices.DeleteFunc(listMeters(maps.Values(link.meteredFlows)), func(meter flow.MeterConfig) bool { return isCorrect[meter] })
+	used := listMeters(maps.Values(link.meteredFlows))
+	if link.hasMissFlows.Load() {
+		used = append(used, listMissMeters()...)
+	}
+	wrong := slices.DeleteFunc(used, func(meter flow.MeterConfig) bool { return isCorrect[meter] })
 	refused, err := link.AddMeters(wrong)
 	if err != nil {
 		return err

@@ -1,12 +1,111 @@
 package ovs
 
-import "github.com/nalora-cloud/holdfast/internal/vswitch"
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
 
-// IsReportingMisses implements vswitch.Cache. No flow reports a miss, so every addition waits for the next batch.
-func (s *Switch) IsReportingMisses() bool { return true }
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
+)
+
+// The miss flows report the packets that a flow.MissPoint drops. They join the first bundle after the cache has become large,
+// and then stay. Like the learned flows, they are no part of the table that listings and counters describe.
+
+const (
+	// The ports whose slots are equal modulo missMeterCount share a meter.
+	missMeterCount = 64
+	// missRetryInterval follows the refusal of a meter.
+	missRetryInterval = time.Minute
+)
+
+func listMissMeters() (meters []flow.MeterConfig) {
+	for index := range uint32(missMeterCount) {
+		meters = append(meters, flow.MeterConfig{Meter: flow.GetMissMeter(index)})
+	}
+	return meters
+}
+
+// getMissFlows returns the flows, and their digest without markers.
+var getMissFlows = sync.OnceValues(func() (flows []openflow.Flow, digest tableDigest) {
+	digest = tableDigest{}
+	for _, point := range flow.MissPoints {
+		for index, meter := range listMissMeters() {
+			encoded := openflow.EncodeMissRule(point.NewRule(uint64(index), missMeterCount-1), meter.Meter)
+			digest[encoded.ComputeID()] = hashContent(encoded)
+			marked, _ := encoded.AddMarker(missMarkerBit)
+			flows = append(flows, marked)
+		}
+	}
+	return flows, digest
+})
+
+// isMissFlow takes a flow without its marker. Any other flow with that cookie is foreign.
+func isMissFlow(f openflow.Flow) bool {
+	if f.Cookie != openflow.MissCookie {
+		return false
+	}
+	_, digest := getMissFlows()
+	return digest[f.ComputeID()] == hashContent(f)
+}
+
+// recordMissFlowCount follows a read of the whole table.
+func (l *link) recordMissFlowCount(count int) {
+	flows, _ := getMissFlows()
+	l.hasMissFlows.Store(count == len(flows))
+}
+
+// prepareMissFlows returns the miss flows that the bundle of change must add, and creates their meters. The caller holds mutex.
+func (s *Switch) prepareMissFlows(change *tableChange) ([]openflow.Flow, error) {
+	l := s.link
+	// A foreign flow is deleted with all others of its table and cookie.
+	if slices.ContainsFunc(change.deletes, func(deleted openflow.Flow) bool { return deleted.Cookie == openflow.MissCookie }) {
+		l.hasMissFlows.Store(false)
+	}
+	if l.hasMissFlows.Load() || s.GetRevalidationCost() == 0 || time.Now().Before(l.nextMissAttempt) {
+		return nil, nil
+	}
+	if refused, err := l.AddMeters(listMissMeters()); err != nil || len(refused) > 0 {
+		l.nextMissAttempt = time.Now().Add(missRetryInterval)
+		return nil, err
+	}
+	flows, _ := getMissFlows()
+	return flows, nil
+}
+
+// IsReportingMisses implements vswitch.Cache.
+func (s *Switch) IsReportingMisses() bool {
+	current := s.liveLink.Load()
+	return current != nil && current.hasMissFlows.Load()
+}
 
 // Misses implements vswitch.Cache.
 func (s *Switch) Misses() <-chan *vswitch.Miss { return s.misses }
 
+// reportMiss does not block.
+func (s *Switch) reportMiss(packet *openflow.PacketIn) {
+	const ethernetHeaderLength = 14
+	if s.GetRevalidationCost() == 0 || len(packet.Frame) < ethernetHeaderLength {
+		return
+	}
+	select {
+	case s.misses <- &vswitch.Miss{Table: packet.Table, Fields: flow.NewMissValues(packet.Matches, packet.Frame), Frame: packet.Frame, Time: time.Now()}:
+	default: // The packet's flow waits for the next batch.
+	}
+}
+
 // ReplayMiss implements vswitch.Cache.
-func (s *Switch) ReplayMiss(*vswitch.Miss) error { return nil }
+func (s *Switch) ReplayMiss(miss *vswitch.Miss) error {
+	index := slices.IndexFunc(flow.MissPoints, func(point flow.MissPoint) bool { return point.Table == miss.Table })
+	if index < 0 {
+		return fmt.Errorf("table %d reports no misses", miss.Table)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.link == nil {
+		return errDisconnected
+	}
+	return s.link.SendPacket(uint32(miss.Fields[flow.FieldInPort].Low), flow.MissPoints[index].NewReplayActions(&miss.Fields), miss.Frame)
+}

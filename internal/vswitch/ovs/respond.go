@@ -55,6 +55,10 @@ func (s *Switch) respondContinuously(ctx context.Context) {
 func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 	packets := make(chan responder.Packet, packetQueueLength)
 	connection, err := openflow.DialForPackets(ctx, s.getManagementSocket(), requestTimeout, func(packet *openflow.PacketIn) {
+		if packet.Cookie == openflow.MissCookie {
+			s.reportMiss(packet)
+			return
+		}
 		// Before an adoption, the packets are for another controller.
 		if packet.Cookie&^(shardCount-1) != cookiePrefix {
 			return

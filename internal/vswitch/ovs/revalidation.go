@@ -121,7 +121,7 @@ func (s *Switch) GetCountCost(counter vswitch.Counter) time.Duration {
 	case counter.Rule.Table.HasRules():
 		return requestCost
 	case usesCookie(counter):
-		return requestCost + tableCost/shardCount
+		return requestCost + 2*tableCost/shardCount // These flows are scattered in memory.
 	default:
 		return requestCost + tableCost/3
 	}

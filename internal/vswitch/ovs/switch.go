@@ -100,6 +100,8 @@ type Switch struct {
 	// revalidationCost is a time.Duration. See measureRevalidation.
 	revalidationCost atomic.Int64
 	misses           chan *vswitch.Miss
+	// hasDefectiveDatapath is the finding of guardMegaflows.
+	hasDefectiveDatapath atomic.Bool
 
 	metadata          metadataPort
 	maintenance       maintenance
@@ -130,6 +132,11 @@ type link struct {
 	generation uint64
 	// installed is nil until the table has been read.
 	installed tableDigest
+	// markers has the last marker bit of each flow that has had one. installed ignores markers.
+	markers map[openflow.FlowID]uint8
+	// hasMissFlows is false until the table has been read. They are not added before nextMissAttempt.
+	hasMissFlows    atomic.Bool
+	nextMissAttempt time.Time
 	// needsSynchronize is set when the table may have lost the flows that a batch builds on.
 	needsSynchronize bool
 	// meteredFlows has the desired flows that use a meter. installed has them without it if the meter is missing.

@@ -2,7 +2,6 @@ package ovs
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,20 +35,33 @@ func encodeFlow(f flow.Flow) openflow.Flow {
 
 func getCookie(f openflow.Flow) uint64 { return cookiePrefix | f.ComputeID().Lo%shardCount }
 
-// readTable dumps all flows but the learned ones, and remembers them as installed.
+// readTable dumps all flows but the learned ones and the miss flows, without markers, and remembers them as installed.
 func (l *link) readTable() ([]openflow.Flow, error) {
 	var flows []openflow.Flow
+	markers, missFlowCount := map[openflow.FlowID]uint8{}, 0
 	for shard := range uint64(shardCount) {
 		part, err := l.DumpFlows(shard, shardCount-1)
 		if err != nil {
 			return nil, err
 		}
-		flows = append(flows, slices.DeleteFunc(part, openflow.Flow.IsLearned)...)
+		for _, dumped := range part {
+			current, bit, wasMarked := dumped.RemoveMarker()
+			switch {
+			case isMissFlow(current):
+				missFlowCount++
+			case !current.IsLearned():
+				flows = append(flows, current)
+				if wasMarked {
+					markers[current.ComputeID()] = bit
+				}
+			}
+		}
 	}
-	l.installed = make(tableDigest, len(flows))
+	l.installed, l.markers = make(tableDigest, len(flows)), markers
 	for _, current := range flows {
 		l.installed[current.ComputeID()] = hashContent(current)
 	}
+	l.recordMissFlowCount(missFlowCount)
 	return flows, nil
 }
 

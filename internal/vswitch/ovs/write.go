@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -177,7 +178,11 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 		s.storeState(next)
 		return nil
 	}
-	if err := s.link.StageBundle(change.listDeleteRequests(), change.puts); err != nil {
+	missFlows, err := s.prepareMissFlows(change)
+	if err != nil {
+		return err
+	}
+	if err := s.link.StageBundle(change.listDeleteRequests(), append(slices.Clip(s.addMarkers(change)), missFlows...)); err != nil {
 		return err
 	}
 	next.FlowCount = uint64(len(s.link.installed)) + change.difference.Adds - change.difference.Deletes
@@ -190,12 +195,15 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 		return err
 	}
 	s.saveState(next)
-	err := s.link.CommitBundle()
+	err = s.link.CommitBundle()
 	if _, isRejection := errors.AsType[*openflow.Error](err); isRejection {
 		return errors.Join(err, s.pinBridge(previous.getPin()))
 	}
 	// After a lost connection the commit may have taken effect, so the fence stays raised.
 	s.announceNeighbors(change)
+	if missFlows != nil {
+		s.link.hasMissFlows.Store(true)
+	}
 	s.link.installed.applyChange(change)
 	s.link.recordMeteredFlows(change)
 	s.state.Store(&next)

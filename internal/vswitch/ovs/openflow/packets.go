@@ -17,8 +17,11 @@ const (
 
 // PacketIn is a packet that a flow has sent to flow.PortAgent.
 type PacketIn struct {
-	// Cookie is that of the flow.
+	// Cookie and Table are those of the flow.
 	Cookie uint64
+	Table  flow.Table
+	// Matches is Fields as it was received, with the upper halves of wide fields.
+	Matches []flow.Match
 	// Fields has the input port and the pipeline fields.
 	Fields [flow.FieldCount]uint64
 	Frame  []byte
@@ -72,8 +75,8 @@ func (c *Connection) readPacketIn(reader *bufio.Reader, statedLength int) error 
 	if _, err := io.ReadFull(reader, body); err != nil {
 		return err
 	}
-	fields := flow.NewPacketFields(flow.DecodeMatches(body[matchOffset+4 : matchOffset+matchLength]))
-	c.onPacket(&PacketIn{Cookie: wire.Uint64(body[8:]), Fields: fields, Frame: body[frameOffset:]})
+	matches := flow.DecodeMatches(body[matchOffset+4 : matchOffset+matchLength])
+	c.onPacket(&PacketIn{Cookie: wire.Uint64(body[8:]), Table: flow.Table(body[7]), Matches: matches, Fields: flow.NewPacketFields(matches), Frame: body[frameOffset:]})
 	return nil
 }
 

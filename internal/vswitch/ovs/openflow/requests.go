@@ -220,14 +220,18 @@ func (c *Connection) CountPackets(filters []Flow) ([]uint64, error) {
 	return counts, nil
 }
 
-// CountFlows returns the number of flows in all tables, without the learned ones.
+// CountFlows returns the number of flows in all tables, without the learned ones and those with MissCookie.
 func (c *Connection) CountFlows() (uint64, error) {
 	learned, err := c.ListLearned()
 	if err != nil {
 		return 0, err
 	}
+	missCount, err := c.countFlows(MissCookie, math.MaxUint64)
+	if err != nil {
+		return 0, err
+	}
 	flowCount, err := c.countFlows(0, 0)
-	return flowCount - min(flowCount, uint64(len(learned))), err
+	return flowCount - min(flowCount, uint64(len(learned))+missCount), err
 }
 
 // DumpFlows returns the flows whose cookie equals cookie in the bits of cookieMask.

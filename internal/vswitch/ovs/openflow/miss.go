@@ -1,0 +1,38 @@
+package openflow
+
+import (
+	"github.com/nalora-cloud/holdfast/internal/flow"
+)
+
+// MissCookie marks the flows of EncodeMissRule. CountFlows omits them.
+const MissCookie = 0x484d << 48 // "HM"
+
+// EncodeMissRule returns a flow that sends the packets of rule to the agent, as far as meter admits them.
+// The meter belongs to the action (NXAST_CONTROLLER2), so it has no effect on the actions of a calling flow.
+func EncodeMissRule(rule flow.Rule, meter flow.Meter) Flow {
+	const subtypeController2, propertyMeterID, propertyLength = 37, 5, 8
+	action := wire.AppendUint64(newNiciraAction(subtypeController2), propertyMeterID<<48|propertyLength<<32|uint64(meter.ID))
+	encoded := EncodeRule(rule)
+	encoded.Cookie, encoded.Instructions = MissCookie, newApplyActions(action)
+	return encoded
+}
+
+// niciraActionLength is that of both actions that this package encodes itself.
+const niciraActionLength = 24
+
+// newNiciraAction returns the first 16 bytes of an action.
+func newNiciraAction(subtype uint16) []byte {
+	const actionExperimenter = 0xffff
+	return wire.AppendUint64(wire.AppendUint64(nil, actionExperimenter<<48|niciraActionLength<<32|experimenterNicira), uint64(subtype)<<48)
+}
+
+const instructionApplyActions, instructionHeaderLength = 4, 8
+
+func newApplyActions(actionLists ...[]byte) []byte {
+	instruction := wire.AppendUint64(nil, instructionApplyActions<<48)
+	for _, actions := range actionLists {
+		instruction = append(instruction, actions...)
+	}
+	wire.PutUint16(instruction[2:], uint16(len(instruction)))
+	return instruction
+}
