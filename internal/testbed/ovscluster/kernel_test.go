@@ -15,6 +15,7 @@ func TestKernelDatapath(t *testing.T) {
 		"VirtualIPs":                          testVirtualIPs,
 		"LiveMigration":                       testLiveMigration,
 		"MoveWithoutATarget":                  testConnectionsKeepTheirDirectionInAMoveWithoutATarget,
+		"LargeCache":                          testLargeCache,
 		"GuestsBoot":                          testGuestsBoot,
 		"Metadata":                            testMetadata,
 		"BandwidthLimitsAndDisabledPorts":     testBandwidthLimitsAndDisabledPorts,

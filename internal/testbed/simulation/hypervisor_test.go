@@ -43,6 +43,9 @@ func (w *world) addHypervisor(name string) *hypervisor {
 		Hypervisor: name, Credentials: w.issue(pki.RoleAgent, name), Switch: h, Dial: h.dial, DialDatagram: h.dialDatagram, Logger: w.logger,
 		Tuning: agent.Tuning{SnapshotEncoding: agent.SnapshotPatch},
 	}
+	if w.hasCachedSwitches {
+		useCachedSwitch(&h.config)
+	}
 	for _, c := range w.controllers {
 		h.routes[c.name] = &route{}
 		h.config.Controllers = append(h.config.Controllers, agent.Controller{Name: c.name, Address: c.name})

@@ -45,6 +45,8 @@ type world struct {
 	anomalyProbability float64
 	// hasBackups makes the controllers exchange their progress.
 	hasBackups bool
+	// hasCachedSwitches makes the agents hold their writes.
+	hasCachedSwitches bool
 	// warmUpDuration precedes the first fault of a random schedule.
 	warmUpDuration time.Duration
 }

@@ -30,9 +30,9 @@ var _ vswitch.Cache = (*Switch)(nil)
 // cacheStatus is the output of `ovs-appctl upcall/show`, for all datapaths together.
 type cacheStatus struct {
 	megaflowCount int
-	// roundDuration is that of the last round, which has only collected statistics unless a table had changed.
-	roundDuration time.Duration
-	// roundCost is roundDuration times the number of threads.
+	// threadCount is that of the datapath with the most revalidators.
+	threadCount int
+	// roundCost is the duration of the last round times its threads. That round has only collected statistics unless a table had changed.
 	roundCost time.Duration
 }
 
@@ -42,10 +42,10 @@ func parseCacheStatus(output string) (status cacheStatus) {
 	for _, match := range datapathStatusPattern.FindAllStringSubmatch(output, -1) {
 		megaflowCount, _ := strconv.Atoi(match[1])
 		milliseconds, _ := strconv.Atoi(match[2])
-		duration := time.Duration(milliseconds) * time.Millisecond
+		threadCount := strings.Count(match[3], "\n")
 		status.megaflowCount += megaflowCount
-		status.roundDuration = max(status.roundDuration, duration)
-		status.roundCost += duration * time.Duration(strings.Count(match[3], "\n"))
+		status.threadCount = max(status.threadCount, threadCount)
+		status.roundCost += time.Duration(milliseconds*threadCount) * time.Millisecond
 	}
 	return status
 }
@@ -53,6 +53,8 @@ func parseCacheStatus(output string) (status cacheStatus) {
 // costEstimator averages the cost of one megaflow over the windows in which the agent has written.
 type costEstimator struct {
 	megaflowCost time.Duration
+	// megaflowCount falls only slowly, because a cache that was emptied fills again.
+	megaflowCount int
 	// peak is the highest cost of one megaflow in the pollCount polls of this window, which began with the counters at writes.
 	peak      time.Duration
 	pollCount int
@@ -61,11 +63,12 @@ type costEstimator struct {
 
 // addPoll returns the cost of one revalidation, or 0 for a small cache.
 func (e *costEstimator) addPoll(status cacheStatus, writes vswitch.Difference) time.Duration {
-	if status.megaflowCount < minPacedMegaflowCount {
+	e.megaflowCount = max(status.megaflowCount, e.megaflowCount*7/8)
+	if e.megaflowCount < minPacedMegaflowCount {
 		e.peak, e.pollCount, e.writes = 0, 0, writes
 		return 0
 	}
-	e.peak = max(e.peak, status.roundCost/time.Duration(status.megaflowCount))
+	e.peak = max(e.peak, status.roundCost/time.Duration(e.megaflowCount))
 	if e.pollCount++; e.pollCount == costWindowLength {
 		// A cheaper round has not translated anything: the revalidation falls into another window.
 		if writes != e.writes && e.peak >= minMegaflowCost {
@@ -73,16 +76,22 @@ func (e *costEstimator) addPoll(status cacheStatus, writes vswitch.Difference) t
 		}
 		e.peak, e.pollCount, e.writes = 0, 0, writes
 	}
-	return e.megaflowCost * time.Duration(status.megaflowCount)
+	return e.megaflowCost * time.Duration(e.megaflowCount)
 }
 
-// measureRevalidation keeps revalidationCost current until ctx ends.
+// measureRevalidation keeps revalidationCost and the setting of the evictionGuard current until ctx ends.
 func (s *Switch) measureRevalidation(ctx context.Context) {
-	estimator := costEstimator{megaflowCost: initialMegaflowCost}
+	estimator, guard := costEstimator{megaflowCost: initialMegaflowCost}, evictionGuard{}
 	for {
 		// Without an answer, the last estimate stays. followSwitch reports a daemon that is down.
 		if output, err := runControlCommand(s.config.RunDirectory, "upcall/show"); err == nil {
-			s.revalidationCost.Store(int64(estimator.addPoll(parseCacheStatus(output), s.GetState().Writes)))
+			status := parseCacheStatus(output)
+			cost := estimator.addPoll(status, s.GetState().Writes)
+			s.revalidationCost.Store(int64(cost))
+			if database := s.database.Load(); s.isOwned.Load() && !database.isClosed.Load() && database.getRoot() != nil {
+				changes := guard.planSetting(time.Now(), database.getRoot(), cost/time.Duration(max(1, status.threadCount)))
+				_ = s.applyChanges(database, changes) // followDatabase reports an outage, and the next poll repeats it.
+			}
 		}
 		if wait.Sleep(ctx, revalidationPollInterval) != nil {
 			return

@@ -13,15 +13,14 @@ type change struct {
 	put, previous flow.Flow
 	// rule is the expansion of previous, or else of put.
 	rule       flow.Rule
-	since      time.Time
 	generation uint64
 	isUrgent   bool
 	// usage is nil unless the change becomes urgent when a flow's counter shows a packet.
 	usage *usageCheck
 }
 
-func newChange(now time.Time, put, previous flow.Flow) *change {
-	created := &change{put: put, previous: previous, since: now}
+func newChange(put, previous flow.Flow) *change {
+	created := &change{put: put, previous: previous}
 	if created.isAddition() {
 		created.rule = put.Expand()
 	} else {
@@ -58,7 +57,7 @@ func (s *Scheduler) classifyChanges(now time.Time, fresh []*change) {
 		case !mayWait:
 			s.markUrgent(current)
 		case current.isAddition():
-			if !s.cache.IsReportingMisses() || s.hasRecentMiss(now, current.rule) {
+			if s.takeRecentMisses(now, current.rule) || !s.cache.IsReportingMisses() {
 				s.markUrgent(current)
 			}
 		case isClause && clause == 1 && hasAddress:

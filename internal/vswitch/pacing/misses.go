@@ -15,15 +15,16 @@ const (
 	recentMissCount, recentMissAge = 64, time.Second
 	// maxHeldMissCount bounds the packets that wait for one write.
 	maxHeldMissCount = 128
-	// Until its revalidation, the cache still drops the packets of a written flow. They are
-	// replayed for the cost of a revalidation plus replayMargin.
-	replayMargin = 100 * time.Millisecond
+	// replayMargin is how long before the arrival of its flow a replayed packet may have been dropped. Until its revalidation,
+	// the cache still drops the packets of a written flow. Those are replayed for the cost of a revalidation plus replayMargin.
+	replayMargin = 250 * time.Millisecond
 	// slotQuarantine is the time after a slot has lost its port during which the cache may still report that port's packets.
 	slotQuarantine = 2 * MaxDelay
 )
 
 // missMatcher relates dropped packets to the flows that they lack.
 type missMatcher struct {
+	// recent are the latest packets that lacked no known flow.
 	recent []*vswitch.Miss
 	// held are the packets that wait for the pending write.
 	held []*vswitch.Miss
@@ -57,28 +58,44 @@ func (s *Scheduler) isLacking(miss *vswitch.Miss, rule flow.Rule) bool {
 	return true
 }
 
-func (s *Scheduler) hasRecentMiss(now time.Time, rule flow.Rule) bool {
-	return slices.ContainsFunc(s.misses.recent, func(miss *vswitch.Miss) bool { return now.Sub(miss.Time) < recentMissAge && s.isLacking(miss, rule) })
+// takeRecentMisses reports whether a recent packet has lacked rule, and holds the latest of those for a replay.
+func (s *Scheduler) takeRecentMisses(now time.Time, rule flow.Rule) (found bool) {
+	s.misses.recent = slices.DeleteFunc(s.misses.recent, func(miss *vswitch.Miss) bool {
+		age := now.Sub(miss.Time)
+		isLacking := age < recentMissAge && s.isLacking(miss, rule)
+		if isLacking && age < replayMargin {
+			s.misses.hold(miss)
+		}
+		found = found || isLacking
+		return isLacking
+	})
+	return found
+}
+
+func (m *missMatcher) hold(miss *vswitch.Miss) {
+	if len(m.held) < maxHeldMissCount {
+		m.held = append(m.held, miss)
+	}
 }
 
 // AddMiss makes the pending flows that miss lacks urgent. It returns true if the caller should replay it now.
-// A packet that was dropped before the agent had its flow is never replayed.
 func (s *Scheduler) AddMiss(miss *vswitch.Miss) (isReplayDue bool) {
-	m := &s.misses
-	m.recent = append(m.recent[max(0, len(m.recent)+1-recentMissCount):], miss)
-	isHeld := false
+	m, isHeld := &s.misses, false
 	for _, current := range s.changes {
 		if current.isAddition() && s.isLacking(miss, current.rule) {
 			s.markUrgent(current)
-			isHeld = isHeld || !miss.Time.Before(current.since)
+			isHeld = true
 		}
 	}
-	if isHeld && len(m.held) < maxHeldMissCount {
-		m.held = append(m.held, miss)
+	switch {
+	case isHeld:
+		m.hold(miss)
+	case miss.Time.Before(m.writtenExpiry) && slices.ContainsFunc(m.written, func(written *change) bool { return s.isLacking(miss, written.rule) }):
+		return s.claimReplay(miss)
+	default:
+		m.recent = append(m.recent[max(0, len(m.recent)+1-recentMissCount):], miss)
 	}
-	return !isHeld && miss.Time.Before(m.writtenExpiry) && slices.ContainsFunc(m.written, func(written *change) bool {
-		return s.isLacking(miss, written.rule) && !miss.Time.Before(written.since)
-	}) && s.claimReplay(miss)
+	return false
 }
 
 func (s *Scheduler) claimReplay(miss *vswitch.Miss) bool {

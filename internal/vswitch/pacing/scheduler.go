@@ -60,7 +60,7 @@ func (s *Scheduler) SetPending(now time.Time, batch *vswitch.Batch, previous []f
 	visit := func(key flow.Key, put flow.Flow) {
 		current := s.changes[key]
 		if current == nil || current.put != put {
-			current = newChange(now, put, previousByKey[key])
+			current = newChange(put, previousByKey[key])
 			s.changes[key], fresh = current, append(fresh, current)
 		}
 		current.generation = s.generation

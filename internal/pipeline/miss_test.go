@@ -1,0 +1,37 @@
+package pipeline_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/pipeline"
+)
+
+func isDisjoint(a, b []flow.Match) bool {
+	return slices.ContainsFunc(a, func(first flow.Match) bool {
+		return slices.ContainsFunc(b, func(second flow.Match) bool {
+			return first.Field == second.Field && first.Value.And(second.Mask) != second.Value.And(first.Mask)
+		})
+	})
+}
+
+// A miss flow would hide a flow of a lower priority, and Open vSwitch chooses freely between two of the same.
+func TestMissFlowsTakeOnlyPacketsThatAreDropped(t *testing.T) {
+	for _, featureVersion := range []uint32{intent.FeatureVersion3, intent.FeatureVersion4, intent.FeatureVersion5} {
+		dropCount := 0
+		for _, current := range pipeline.New().Compile(slices.Values(computeGoldenView(t, featureVersion))) {
+			rule := current.Expand()
+			for _, point := range flow.MissPoints {
+				if rule.Table == point.Table && rule.Priority <= flow.MissPriority && !isDisjoint(rule.Matches, point.Matches) {
+					require.True(t, rule.Priority < flow.MissPriority && len(rule.Actions) == 0, "feature version %d: %s", featureVersion, rule)
+					dropCount++
+				}
+			}
+		}
+		require.GreaterOrEqual(t, dropCount, 3)
+	}
+}

@@ -1,0 +1,213 @@
+package ovscluster
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
+)
+
+// fillerMegaflowCount makes the agent of hv-0 write a batch at most every 80 ms.
+const fillerMegaflowCount = 2000
+
+// sumNumbers adds up the first group of each match of pattern in the output of commandLine on hv-0.
+func (s *site) sumNumbers(t *testing.T, commandLine, pattern string) (sum int) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(s.hosts[0].MustRun(t, "%s", commandLine), -1) {
+		number, err := strconv.Atoi(match[1])
+		require.NoError(t, err)
+		sum += number
+	}
+	return sum
+}
+
+func (s *site) countMegaflows(t *testing.T) int {
+	return s.sumNumbers(t, "ovs-appctl upcall/show", `current (\d+)`)
+}
+
+// fillCache keeps the megaflows of another bridge in the datapath of hv-0 until the test ends.
+func (s *site) fillCache(t *testing.T) {
+	host, sender := s.hosts[0], ovstest.NewNamespace(t)
+	host.MustRun(t, "ovs-vsctl remove Open_vSwitch . other_config max-revalidator")
+	sender.MustRun(t, "ip link add eth0 up arp off type veth peer name filler netns %s", host.Namespace.GetPath())
+	sender.MustRun(t, "ip address add 10.0.0.1/8 dev eth0")
+	host.Namespace.MustRun(t, "ip link set filler up")
+	host.MustRun(t, "ovs-vsctl add-br br-fill -- set Bridge br-fill fail_mode=secure datapath_type=%s -- add-port br-fill filler", host.GetDatapathType())
+	host.MustRun(t, "ovs-ofctl add-flow br-fill ip,actions=move:NXM_OF_IP_DST[]->NXM_NX_REG0[]")
+	socket := (&machine{Namespace: sender}).listenUDP(t, netip.MustParseAddr("10.0.0.1"))
+	go func() {
+		for index := 0; t.Context().Err() == nil; index = (index + 1) % fillerMegaflowCount {
+			_, _ = socket.WriteToUDPAddrPort([]byte{0}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 1, byte(index >> 8), byte(index)}), 9))
+			if index%20 == 0 {
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+	}()
+	ovstest.WaitUntil(t, "the cache is large", func() bool { return s.countMegaflows(t) >= fillerMegaflowCount })
+}
+
+// readCounter returns a coverage counter of hv-0.
+func (s *site) readCounter(t *testing.T, name string) int {
+	time.Sleep(1100 * time.Millisecond) // A thread publishes its counters once a second.
+	return s.sumNumbers(t, "ovs-appctl coverage/read-counter "+name, `(\d+)`)
+}
+
+func (s *site) waitForRevalidation(t *testing.T) {
+	for range 2 { // The first round may have started before the change.
+		s.hosts[0].MustRun(t, "ovs-appctl revalidator/wait")
+	}
+}
+
+// waitForInput returns when the agent of hv-0 has received version, which its switch may still lack.
+func (s *site) waitForInput(t *testing.T, version uint64) {
+	ovstest.WaitUntil(t, "the agent has retained the change", func() bool {
+		content, err := os.ReadFile(filepath.Join(s.Agents[0].RuntimeDirectory, "input.v1"))
+		require.NoError(t, err)
+		reader := protocol.NewReader(bytes.NewReader(content), protocol.MaxControllerFrameSize)
+		for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {
+			var delta protocol.Delta
+			if frame.Type == protocol.TypeDelta && delta.UnmarshalVT(frame.Payload) == nil && delta.Version >= version {
+				return true
+			}
+		}
+		return s.getSwitch(t, 0).Version >= version
+	})
+}
+
+func TestLargeCache(t *testing.T) {
+	clustertest.RunInParallel(t)
+	testLargeCache(t)
+}
+
+func testLargeCache(t *testing.T) {
+	s := newSite(t)
+	s.applyIntent(t, append(append(newTenant("red"), newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"})...),
+		append(newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "egress"}, &holdfastv1.SecurityRule{Direction: "ingress", RemoteGroup: "client"}),
+			intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-2", TunnelIp: getTunnelIP(2)}))...)...)
+	local, near, far := s.addMachine(t, 0, "red-1", "10.0.1.10", "server"), s.addMachine(t, 1, "red-1", "10.0.1.11", "red-open"), s.addMachine(t, 1, "red-2", "10.0.2.10", "red-open")
+	local.waitForPing(t, near)
+	local.waitForPing(t, far)
+	local.MustRun(t, "ip neighbor replace %s lladdr %s dev eth0 nud permanent", near.ip, near.port.Mac)
+	s.fillCache(t)
+	apply := func(operations ...*holdfastv1.Operation) { require.NoError(t, s.ApplyAndWait(s.ctx, operations...)) }
+	unused := newPort("red-1", netip.MustParseAddr("10.0.1.200"), "hv-1")
+	toggleUnused := func() *holdfastv1.Operation {
+		unused.Hypervisor = map[string]string{"hv-1": "hv-2", "hv-2": "hv-1"}[unused.Hypervisor]
+		return intenttest.Put(unused)
+	}
+	ovstest.WaitUntil(t, "a write has added the miss flows", func() bool {
+		apply(toggleUnused())
+		return s.hosts[0].MustRun(t, "ovs-ofctl --no-stats dump-flows br-int cookie=0x484d000000000000/-1") != ""
+	})
+
+	t.Run("UnusedChangesShareRevalidations", func(t *testing.T) {
+		const changeCount, minBatchInterval = 60, 80 * time.Millisecond
+		before, start := s.readCounter(t, "rev_flow_table"), time.Now()
+		for index := range changeCount {
+			_, err := s.Commit(s.ctx, intenttest.Put(newPort("red-2", netip.AddrFrom4([4]byte{10, 0, 2, byte(100 + index)}), "hv-1", "client")))
+			require.NoError(t, err)
+		}
+		apply(toggleUnused())
+		elapsed := time.Since(start)
+		count := s.readCounter(t, "rev_flow_table") - before
+		t.Logf("%d changes in %s caused %d revalidations", changeCount+1, elapsed, count)
+		require.Positive(t, count)
+		require.LessOrEqual(t, count, 2+int(elapsed/minBatchInterval+elapsed/time.Second))
+	})
+
+	withChange := func(port *holdfastv1.Port, hypervisor string, groups ...string) *holdfastv1.Operation {
+		return intenttest.Put(newPort(port.Network, netip.MustParseAddr(port.Ips[0]), hypervisor, groups...))
+	}
+	rule := &holdfastv1.SecurityRule{Id: "late", SecurityGroup: "server", Direction: "ingress", Protocol: "udp"}
+	for name, test := range map[string]struct {
+		table            int
+		undo, change     *holdfastv1.Operation
+		sender, receiver *machine
+	}{
+		"Rule":     {30, intenttest.Delete(intent.KindSecurityRule, rule.Id), intenttest.Put(rule), near, local},
+		"Member":   {30, intenttest.Put(far.port), withChange(far.port, "hv-1", "red-open", "client"), far, local},
+		"Neighbor": {50, intenttest.Delete(intent.KindPort, far.port.Id), intenttest.Put(far.port), local, far},
+		"Location": {65, withChange(near.port, "", "red-open"), intenttest.Put(near.port), local, near},
+	} {
+		t.Run("OnlyPacketGetsAHeld"+name, func(t *testing.T) {
+			countMisses := func() int {
+				return s.sumNumbers(t, fmt.Sprintf("ovs-ofctl dump-aggregate br-int table=%d,cookie=0x484d000000000000/-1", test.table), `packet_count=(\d+)`)
+			}
+			apply(test.change)
+			// An attempt can be too slow to find the change held.
+			for attempt, isHeld := 0, false; !isHeld; attempt++ {
+				require.Less(t, attempt, 20)
+				apply(test.undo, toggleUnused())
+				s.waitForRevalidation(t)
+				s.hosts[1].MustRun(t, "ovs-appctl upcall/enable-megaflows") // Nothing there may drop the packet by an earlier table.
+				missCount := countMisses()
+				apply(toggleUnused())
+				version, err := s.Commit(s.ctx, test.change)
+				require.NoError(t, err)
+				s.waitForInput(t, version)
+				require.NoError(t, s.Agents[1].WaitForVersion(s.ctx, version))
+				require.True(t, test.sender.canSendDatagram(t, test.sender.ip, test.receiver, deliveryTimeout))
+				s.waitForRevalidation(t)
+				isHeld = countMisses() > missCount
+			}
+			if test.table == 30 {
+				apply(test.undo)
+			}
+		})
+	}
+
+	sender, receiver := local.openEndpoint(t, local.ip, 5000), near.openEndpoint(t, near.ip, 5000)
+	sender.keepSending(t, receiver)
+	// On a defective datapath, the agent empties the cache after any modification of a megaflow.
+	t.Run("MigrationModifiesNoMegaflow", func(t *testing.T) {
+		require.True(t, sender.canReach(t, receiver, deliveryTimeout))
+		s.waitForRevalidation(t)
+		before := s.readCounter(t, "dpif_flow_put")
+		for _, move := range []struct {
+			hypervisor, target string
+			isReachable        bool
+		}{{"hv-2", "", false}, {"hv-1", "", true}, {"hv-2", "", false}, {"hv-2", "hv-1", true}, {"hv-1", "", true}, {"hv-1", "hv-2", true}, {"hv-1", "", true}} {
+			near.port.Hypervisor, near.port.MigrationTarget = move.hypervisor, move.target
+			apply(intenttest.Put(near.port))
+			s.waitForRevalidation(t)
+			timeout := map[bool]time.Duration{true: deliveryTimeout, false: 100 * time.Millisecond}[move.isReachable]
+			require.Equal(t, move.isReachable, sender.canReach(t, receiver, timeout), "%+v", move)
+		}
+		if !qemutest.IsGuest() { // The kernel datapath counts its additions too.
+			require.Equal(t, before, s.readCounter(t, "dpif_flow_put"))
+		}
+	})
+
+	t.Run("RevokedStreamEnds", func(t *testing.T) {
+		apply(intenttest.Delete(intent.KindSecurityRule, "server-0"))
+		s.waitForRevalidation(t)
+		require.False(t, sender.canReach(t, receiver, silenceDuration))
+	})
+
+	t.Run("RestartWritesNoFlow", func(t *testing.T) {
+		monitor, err := s.hosts[0].StartMonitor()
+		require.NoError(t, err)
+		defer monitor.Close()
+		s.Agents[0].Kill()
+		<-s.Agents[0].Done()
+		require.NoError(t, s.Agents[0].Start())
+		s.waitForCommand(t, 0, "match", "verify hv-0")
+		events, err := monitor.TakeEvents()
+		require.NoError(t, err)
+		require.Empty(t, events)
+	})
+}
