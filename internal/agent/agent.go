@@ -219,7 +219,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer a.writeCounts.close()
 	defer a.queries.background.Wait()
 	// The retained input is restored before any Hello can supersede its epoch.
-	a.table.repair()
+	if !a.table.repairInBackground() {
+		a.table.repair()
+	}
 	a.background.Go(func() { a.table.writeContinuously(ctx) })
 	a.background.Go(func() { a.versions.saveContinuously(ctx) })
 	a.lifetime, a.startTime, a.timer = ctx, time.Now(), time.NewTimer(0)

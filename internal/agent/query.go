@@ -24,7 +24,13 @@ func (t *table) answerQuery(query *protocol.Query) *protocol.Reply {
 	if query.Kind == protocol.Query_KIND_CHECK_FEATURE_VERSION {
 		return t.checkFeatureVersion(query)
 	}
-	reply := t.compareTable(query)
+	var reply *protocol.Reply
+	if query.Kind == protocol.Query_KIND_VERIFY {
+		reply = t.verifyInBackground(query)
+	}
+	if reply == nil {
+		reply = t.compareTable(query)
+	}
 	if query.Kind == protocol.Query_KIND_VERIFY && reply.Error == "" {
 		t.inspectHost(reply)
 	}

@@ -91,7 +91,7 @@ func (r *retainedInput) remove() {
 }
 
 // load returns the input as of the last whole delta. Without a file it is empty.
-func (r *retainedInput) load() (*reconcile.Input, error) {
+func (r *retainedInput) load(resumed *resumption) (*reconcile.Input, error) {
 	input := &reconcile.Input{}
 	file, err := os.Open(r.getPath())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -113,7 +113,7 @@ func (r *retainedInput) load() (*reconcile.Input, error) {
 		if err == nil && frame.Type == protocol.TypeHello {
 			err = checkFeatureMarker(frame.Payload)
 		} else if err == nil {
-			_, err = input.Receive(frame, func(*reconcile.Change) {})
+			_, err = input.Receive(frame, func(change *reconcile.Change) { resumed.addChange(change, input.GetFence()) })
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", r.getPath(), err)

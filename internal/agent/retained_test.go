@@ -118,7 +118,7 @@ func TestEveryPrefixOfTheRetainedFileLoadsAVersionThatWasVerified(t *testing.T) 
 	var savedVersion uint64
 	for size := range len(content) + 1 {
 		require.NoError(t, os.WriteFile(path, content[:size], 0o600))
-		loaded, err := saving.retained.load()
+		loaded, err := saving.retained.load(new(resumption))
 		require.NoError(t, err, "size %d", size)
 		savedVersion = max(savedVersion, versionsBySize[size])
 		require.GreaterOrEqual(t, loaded.GetFence().Version, savedVersion, "size %d", size)

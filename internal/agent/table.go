@@ -49,6 +49,9 @@ type table struct {
 	confirmedTime atomic.Pointer[time.Time]
 	// lastAdoption lets a query whose reply was lost be repeated through the next master.
 	lastAdoption adoption
+	reader       backgroundReader
+	// isTableUnread means that the switch has not read its table since the agent began. writeLock guards it.
+	isTableUnread bool
 	// changeSignal wakes writeContinuously.
 	changeSignal chan struct{}
 	// writesInline is Config.WritesInline.
@@ -74,6 +77,7 @@ func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logge
 	t.slices.signal, t.slices.reportActivation = make(chan struct{}, 1), func() {}
 	t.rejectedBackupLog.Interval = 30 * time.Second
 	t.host, _ = target.(vswitch.Host)
+	t.reader = newBackgroundReader(target)
 	if t.host != nil {
 		defer t.host.SetViewReader(t.readView)
 	}
@@ -85,10 +89,12 @@ func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logge
 	}
 	_, err := os.Stat(filepath.Join(runtimeDirectory, rolledBackFileName))
 	t.rolledBack = err == nil
-	loaded, err := t.retained.load()
+	resumed := &resumption{fence: target.GetState().Fence}
+	loaded, err := t.retained.load(resumed)
 	if err == nil && loaded.GetFence().IsPinned() {
 		if err = target.GetState().Fence.Admit(loaded.GetFence()); err == nil {
 			t.input = loaded
+			t.resumeWrites(resumed)
 		}
 	}
 	if err != nil {

@@ -84,6 +84,9 @@ func (t *table) performWrite(next *write, mode vswitch.SynchronizeMode) (differe
 	} else {
 		removed, added := next.backlog.GetDifference()
 		t.pipeline.Diff(removed, added, &next.batch)
+		if t.isTableUnread {
+			next.batch.Replaced = t.appendFlows(nil, removed)
+		}
 		err = t.target.Apply(&next.batch)
 	}
 	defer t.continueSlices(err)
@@ -204,6 +207,14 @@ func (t *table) writeBindings() bool {
 	return true
 }
 
+// handleInvalidation returns false if the table needs repair.
+func (t *table) handleInvalidation() bool {
+	if t.host.TakeReadBackRequest() {
+		return t.repairInBackground()
+	}
+	return t.writeBindings()
+}
+
 func (t *table) writeContinuously(ctx context.Context) {
 	var retry <-chan time.Time
 	pacingTimer, misses := t.pacer.getEvents()
@@ -216,11 +227,13 @@ func (t *table) writeContinuously(ctx context.Context) {
 		case miss := <-misses:
 			t.flushIfDue(false, miss)
 		case <-t.target.Invalidated():
-			if t.host == nil || t.host.TakeReadBackRequest() || !t.writeBindings() {
+			if t.host == nil || !t.handleInvalidation() {
 				t.repair()
 			}
 		case <-t.slices.signal:
 			t.writeSlice()
+		case err := <-t.reader.compared:
+			t.finishReadBack(err)
 		case <-retry:
 			retry = nil
 			t.repair()

@@ -18,7 +18,7 @@ type Host interface {
 	// TakeReadBackRequest reports whether Switch.Invalidated has had another cause than the bindings since its last call.
 	TakeReadBackRequest() bool
 	// SetInstalledBindings follows each write of other bindings, and each Synchronize. A
-	// port is among Health.UnusableSlots while its interface is another one. It performs no I/O.
+	// port is among Health.UnusableSlots while its interface is another one.
 	SetInstalledBindings(bindings Bindings)
 	// GetHealth returns the latest findings without I/O. The pointer changes only with the content.
 	GetHealth() *Health

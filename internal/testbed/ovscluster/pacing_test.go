@@ -170,6 +170,10 @@ func testLargeCache(t *testing.T) {
 		})
 	}
 
+	// The rest concerns a defect of the userspace datapath, and would take minutes in a guest.
+	if qemutest.IsGuest() {
+		return
+	}
 	sender, receiver := local.openEndpoint(t, local.ip, 5000), near.openEndpoint(t, near.ip, 5000)
 	sender.keepSending(t, receiver)
 	// On a defective datapath, the agent empties the cache after any modification of a megaflow.
@@ -187,9 +191,7 @@ func testLargeCache(t *testing.T) {
 			timeout := map[bool]time.Duration{true: deliveryTimeout, false: 100 * time.Millisecond}[move.isReachable]
 			require.Equal(t, move.isReachable, sender.canReach(t, receiver, timeout), "%+v", move)
 		}
-		if !qemutest.IsGuest() { // The kernel datapath counts its additions too.
-			require.Equal(t, before, s.readCounter(t, "dpif_flow_put"))
-		}
+		require.Equal(t, before, s.readCounter(t, "dpif_flow_put"))
 	})
 
 	t.Run("RevokedStreamEnds", func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/platform/netns"
 	"github.com/nalora-cloud/holdfast/internal/testbed/ovscluster"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -92,8 +93,10 @@ func (h *hypervisor) start(ctx context.Context, directory string) error {
 		return err
 	}
 	h.cleanups = append(h.cleanups, h.Client.Close)
-	if output, err := exec.CommandContext(ctx, *binaryPath, "quota", "set", "entries", "2000000", "--config", running.ClientConfigFile).CombinedOutput(); err != nil {
-		return fmt.Errorf("raise the quota: %w: %s", err, output)
+	for _, quota := range []string{intent.QuotaEntries, intent.BudgetHypervisorEntries} {
+		if output, err := exec.CommandContext(ctx, *binaryPath, "quota", "set", quota, "2000000", "--config", running.ClientConfigFile).CombinedOutput(); err != nil {
+			return fmt.Errorf("raise the quota %s: %w: %s", quota, err, output)
+		}
 	}
 	if err := h.ApplyAndWait(ctx, h.buildIntent()...); err != nil {
 		return err

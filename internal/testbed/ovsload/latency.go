@@ -142,10 +142,11 @@ func (h *hypervisor) measureLatency(ctx context.Context, _ int) error {
 	return h.output.Encode(result)
 }
 
-// measureReadBack deletes the probe's rule as soon as the disturbance has begun. After a restart, the time includes the agent's start.
+// measureReadBack deletes and adds the probe's rule from the start of each disturbance until its read-back
+// is over. It reports the first and the longest of those times. After a restart, the first includes the agent's start.
 func (h *hypervisor) measureReadBack(ctx context.Context, _ int) error {
-	const recoveryDuration = 5 * time.Second
-	result, changes, agent := h.newResult("read-back"), h.listProbeChanges(), h.Agents[0]
+	const readBackDuration = 5 * time.Second
+	result, changes, agent := h.newResult("read-back"), h.listProbeChanges()[:2], h.Agents[0]
 	for name, disturb := range map[string]func() error{
 		"after_restart_ms": func() error {
 			agent.Kill()
@@ -158,19 +159,20 @@ func (h *hypervisor) measureReadBack(ctx context.Context, _ int) error {
 			return err
 		},
 	} {
-		err := disturb()
-		if err == nil {
-			result[name], err = h.timeChange(ctx, changes[0])
-		}
-		if err == nil {
-			_, err = h.timeChange(ctx, changes[1])
-		}
-		if err == nil {
-			err = wait.Sleep(ctx, recoveryDuration)
-		}
-		if err != nil {
+		if err := disturb(); err != nil {
 			return err
 		}
+		var samples []float64
+		for start := time.Now(); time.Since(start) < readBackDuration; {
+			for _, change := range changes {
+				milliseconds, err := h.timeChange(ctx, change)
+				if err != nil {
+					return err
+				}
+				samples = append(samples, milliseconds)
+			}
+		}
+		result[name] = []float64{samples[0], slices.Max(samples)}
 	}
 	return h.output.Encode(result)
 }

@@ -198,6 +198,7 @@ func (s *Switch) SetRequirements(requirements vswitch.Requirements) {
 
 // SetInstalledBindings implements vswitch.Host.
 func (s *Switch) SetInstalledBindings(bindings vswitch.Bindings) {
+	s.saveBindings(bindings)
 	s.updateHealth(func() { s.installedBindings = bindings })
 	wait.Signal(s.maintenanceSignal)
 }

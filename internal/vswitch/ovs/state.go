@@ -51,6 +51,9 @@ type storedState struct {
 	Format int
 	vswitch.State
 	GenerationOffset uint64
+	// BindingsHash is that of the bindings of the table, or 0. IsCommitting means that the table may lack the batch at Fence.
+	BindingsHash uint64 `json:",omitzero"`
+	IsCommitting bool   `json:",omitzero"`
 }
 
 func (s storedState) getPin() pin {

@@ -132,6 +132,11 @@ type link struct {
 	generation uint64
 	// installed is nil until the table has been read.
 	installed tableDigest
+	// isPartlyKnown means that installed has only the flows of the batches since a restart, until a read-back ends.
+	isPartlyKnown bool
+	// initialZones has the owners of all zones for the first of those batches.
+	initialZones zoneOwners
+	readBacks    []*readBack
 	// markers has the last marker bit of each flow that has had one. installed ignores markers.
 	markers map[openflow.FlowID]uint8
 	// hasMissFlows is false until the table has been read. They are not added before nextMissAttempt.

@@ -35,29 +35,37 @@ func encodeFlow(f flow.Flow) openflow.Flow {
 
 func getCookie(f openflow.Flow) uint64 { return cookiePrefix | f.ComputeID().Lo%shardCount }
 
-// readTable dumps all flows but the learned ones and the miss flows, without markers, and remembers them as installed.
+// selectTableFlows removes the learned flows and the miss flows from dumped, and moves the markers of the others to markers.
+func selectTableFlows(dumped []openflow.Flow, markers map[openflow.FlowID]uint8) (flows []openflow.Flow, missFlowCount int) {
+	flows = dumped[:0]
+	for _, current := range dumped {
+		current, bit, wasMarked := current.RemoveMarker()
+		switch {
+		case isMissFlow(current):
+			missFlowCount++
+		case !current.IsLearned():
+			flows = append(flows, current)
+			if wasMarked {
+				markers[current.ComputeID()] = bit
+			}
+		}
+	}
+	return flows, missFlowCount
+}
+
+// readTable dumps the flows of selectTableFlows, and remembers them as installed.
 func (l *link) readTable() ([]openflow.Flow, error) {
 	var flows []openflow.Flow
 	markers, missFlowCount := map[openflow.FlowID]uint8{}, 0
 	for shard := range uint64(shardCount) {
-		part, err := l.DumpFlows(shard, shardCount-1)
+		dumped, err := l.DumpFlows(shard, shardCount-1)
 		if err != nil {
 			return nil, err
 		}
-		for _, dumped := range part {
-			current, bit, wasMarked := dumped.RemoveMarker()
-			switch {
-			case isMissFlow(current):
-				missFlowCount++
-			case !current.IsLearned():
-				flows = append(flows, current)
-				if wasMarked {
-					markers[current.ComputeID()] = bit
-				}
-			}
-		}
+		part, count := selectTableFlows(dumped, markers)
+		flows, missFlowCount = append(flows, part...), missFlowCount+count
 	}
-	l.installed, l.markers = make(tableDigest, len(flows)), markers
+	l.installed, l.markers, l.isPartlyKnown = make(tableDigest, len(flows)), markers, false
 	for _, current := range flows {
 		l.installed[current.ComputeID()] = hashContent(current)
 	}

@@ -37,8 +37,13 @@ func (s *Switch) Apply(batch *vswitch.Batch) (err error) {
 			return err
 		}
 	}
+	if s.link.isPartlyKnown {
+		s.link.assumeInstalled(batch)
+	}
 	change := planBatch(s.link.installed, batch)
-	change.zones = s.zones.planBatch(batch)
+	if change.zones, s.link.initialZones = s.link.initialZones, nil; change.zones == nil {
+		change.zones = s.zones.planBatch(batch)
+	}
 	return s.countRejection(s.writeChange(batch.Fence, vswitch.Fenced, &change))
 }
 
@@ -79,6 +84,7 @@ func (s *Switch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswi
 	}
 	change := planDifference(s.link.installed, current, desired)
 	if mode != vswitch.DryRun {
+		s.link.readBacks, s.link.initialZones = nil, nil
 		if err := s.countRejection(s.writeChange(fence, mode, &change)); err != nil {
 			return vswitch.Difference{}, err
 		}
@@ -149,6 +155,9 @@ func (s *Switch) writeChange(fence vswitch.Fence, mode vswitch.SynchronizeMode, 
 	previous := *s.state.Load()
 	next := previous
 	next.Fence = fence
+	if change.isWholeTable {
+		next.BindingsHash, next.IsCommitting = 0, false
+	}
 	if err := s.claimRole(&next, mode == vswitch.Adopt || !previous.Fence.IsPinned()); err != nil {
 		return err
 	}
@@ -185,7 +194,10 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 	if err := s.link.StageBundle(change.listDeleteRequests(), append(slices.Clip(s.addMarkers(change)), missFlows...)); err != nil {
 		return err
 	}
-	next.FlowCount = uint64(len(s.link.installed)) + change.difference.Adds - change.difference.Deletes
+	if !s.link.isPartlyKnown {
+		next.FlowCount = uint64(len(s.link.installed))
+	}
+	next.FlowCount += change.difference.Adds - change.difference.Deletes
 	next.Writes.Adds += change.difference.Adds
 	next.Writes.Modifies += change.difference.Modifies
 	next.Writes.Deletes += change.difference.Deletes
@@ -194,6 +206,7 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 		s.link.DiscardBundle()
 		return err
 	}
+	next.IsCommitting = true
 	s.saveState(next)
 	err = s.link.CommitBundle()
 	if _, isRejection := errors.AsType[*openflow.Error](err); isRejection {
@@ -206,7 +219,9 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 	}
 	s.link.installed.applyChange(change)
 	s.link.recordMeteredFlows(change)
-	s.state.Store(&next)
+	s.link.recordForReadBacks(change)
+	next.IsCommitting = err != nil
+	s.storeState(next)
 	return err
 }
 

@@ -1,6 +1,8 @@
 package openflow
 
 import (
+	"math"
+
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
@@ -35,4 +37,16 @@ func newApplyActions(actionLists ...[]byte) []byte {
 	}
 	wire.PutUint16(instruction[2:], uint16(len(instruction)))
 	return instruction
+}
+
+// CountMissFlows returns the number of flows with MissCookie.
+func (c *Connection) CountMissFlows() (uint64, error) {
+	replies, err := c.call(typeMultipartRequest, newFlowQuery(multipartAggregate, MissCookie, math.MaxUint64))
+	if err != nil {
+		return 0, err
+	}
+	if len(replies[0]) < aggregateLength {
+		return 0, errTruncated
+	}
+	return uint64(wire.Uint32(replies[0][16:])), nil
 }

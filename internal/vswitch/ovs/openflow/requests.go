@@ -15,6 +15,7 @@ const (
 
 	multipartFlow        = 1
 	multipartAggregate   = 2
+	multipartTable       = 3
 	multipartFlowMonitor = 16
 
 	allTables      = 0xff
@@ -182,18 +183,6 @@ func newFilteredQuery(multipartType uint16, filter Flow, cookieMask uint64) []by
 	return appendMatch(wire.AppendUint64(wire.AppendUint64(body, filter.Cookie), cookieMask), filter.Match)
 }
 
-// countFlows returns the number of flows whose cookie equals cookie in the bits of cookieMask.
-func (c *Connection) countFlows(cookie, cookieMask uint64) (uint64, error) {
-	replies, err := c.call(typeMultipartRequest, newFlowQuery(multipartAggregate, cookie, cookieMask))
-	if err != nil {
-		return 0, err
-	}
-	if len(replies[0]) < aggregateLength {
-		return 0, errTruncated
-	}
-	return uint64(wire.Uint32(replies[0][16:])), nil
-}
-
 // CountPackets returns, for each of filters, the packets of the flows with its table, at least its match, and its cookie
 // unless that is 0. Open vSwitch visits every flow with that cookie, or else every flow of the table that has those match fields.
 func (c *Connection) CountPackets(filters []Flow) ([]uint64, error) {
@@ -226,11 +215,19 @@ func (c *Connection) CountFlows() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	missCount, err := c.countFlows(MissCookie, math.MaxUint64)
+	missCount, err := c.CountMissFlows()
 	if err != nil {
 		return 0, err
 	}
-	flowCount, err := c.countFlows(0, 0)
+	// An aggregate request would visit every flow, on the thread that forwards for the userspace datapath.
+	const tableStatisticsLength, activeCountOffset = 24, 4
+	replies, err := c.call(typeMultipartRequest, newMultipartHeader(multipartTable))
+	var flowCount uint64
+	for _, body := range replies {
+		for ; len(body) >= tableStatisticsLength; body = body[tableStatisticsLength:] {
+			flowCount += uint64(wire.Uint32(body[activeCountOffset:]))
+		}
+	}
 	return flowCount - min(flowCount, uint64(len(learned))+missCount), err
 }
 
