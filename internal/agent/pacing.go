@@ -25,11 +25,11 @@ type pacer struct {
 	previous  []flow.Flow
 	// hasLocalPorts means that scheduler has the local ports of the last write.
 	hasLocalPorts bool
-
-	// heldWaiters belongs to the writer. It takes them from newWaiters, and closes them after its next flush.
+	// The writer takes heldWaiters from newWaiters. They are closed after the next write of what is pending.
 	heldWaiters []chan struct{}
-	mutex       sync.Mutex
-	newWaiters  []chan struct{}
+
+	mutex      sync.Mutex
+	newWaiters []chan struct{}
 }
 
 // newPacer returns nil for a switch without a cache.
@@ -76,40 +76,64 @@ func (t *table) flushIfDue(isChanged bool, miss *vswitch.Miss) {
 		t.flush(false)
 		return
 	}
-	p.mutex.Lock()
-	waiters := p.newWaiters
-	p.newWaiters = nil
-	p.mutex.Unlock()
-	p.heldWaiters = append(p.heldWaiters, waiters...)
-
 	t.writeLock <- struct{}{}
-	if p.isActive() && !t.needsSynchronize.Load() {
-		if isChanged || len(t.changeSignal) > 0 {
-			t.examinePending()
-		}
-		if len(waiters) > 0 {
-			p.scheduler.AddWait()
-		}
-		if miss != nil && p.scheduler.AddMiss(miss) {
-			p.replayMisses(miss)
-		}
-		now := time.Now()
-		if due, nextCall := p.scheduler.GetDueTime(now); due.After(now) {
-			p.timer.Reset(time.Until(nextCall))
-			<-t.writeLock
-			return
-		}
-		// A flush would take a change that has arrived since examinePending.
-		if !isChanged && !p.scheduler.HasPending() && len(p.heldWaiters) == 0 {
-			<-t.writeLock
-			return
-		}
+	if !t.isWriteDue(isChanged, miss) {
+		<-t.writeLock
+		return
 	}
+	waiters := p.heldWaiters
+	p.heldWaiters = nil
 	t.flushAndUnlock(false)
-	for _, waiter := range p.heldWaiters {
+	closeAll(waiters)
+}
+
+func closeAll(waiters []chan struct{}) {
+	for _, waiter := range waiters {
 		close(waiter)
 	}
-	p.heldWaiters = nil
+}
+
+// isWriteDue passes the events of flushIfDue to the scheduler. It requires writeLock.
+func (t *table) isWriteDue(isChanged bool, miss *vswitch.Miss) bool {
+	p := t.pacer
+	p.mutex.Lock()
+	hasNewWaiter := len(p.newWaiters) > 0
+	p.heldWaiters, p.newWaiters = append(p.heldWaiters, p.newWaiters...), nil
+	p.mutex.Unlock()
+	if !p.isActive() || t.needsSynchronize.Load() {
+		return true
+	}
+	if isChanged || hasNewWaiter || len(t.changeSignal) > 0 {
+		t.examinePending()
+	}
+	if hasNewWaiter {
+		p.scheduler.AddWait()
+	}
+	if miss != nil && p.scheduler.AddMiss(miss) {
+		p.replayMisses(miss)
+	}
+	now := time.Now()
+	if due, nextCall := p.scheduler.GetDueTime(now); due.After(now) {
+		p.timer.Reset(time.Until(nextCall))
+		return false
+	}
+	// Otherwise a flush would take only a change that has arrived since examinePending.
+	return isChanged || p.scheduler.HasPending() || len(p.heldWaiters) > 0
+}
+
+// paceSlice calls write, which writes a slice of a large view, or has signal receive a value once the switch has credit for that.
+// It reports whether the switch is revalidating for a slice, so that a further write costs nothing. It requires writeLock.
+func (p *pacer) paceSlice(signal chan struct{}, write func() bool) bool {
+	start := time.Now()
+	if !p.isActive() {
+		write()
+	} else if delay := p.scheduler.GetSliceDelay(start); delay > 0 {
+		time.AfterFunc(delay, func() { wait.Signal(signal) })
+	} else if write() {
+		p.scheduler.RecordSlice(time.Now(), time.Since(start))
+		return true
+	}
+	return false
 }
 
 // examinePending passes the pending write to the scheduler. It requires writeLock.
@@ -149,7 +173,7 @@ func (t *table) updateLocalPorts(next *write) {
 
 // recordWrite follows the write of next, whose result is err. It requires writeLock.
 func (p *pacer) recordWrite(next *write, err error) {
-	if p == nil {
+	if p == nil || !next.wasPending {
 		return
 	}
 	batch := &next.batch
@@ -157,6 +181,8 @@ func (p *pacer) recordWrite(next *write, err error) {
 		batch = nil
 	}
 	p.replayMisses(p.scheduler.RecordWrite(time.Now(), batch)...)
+	closeAll(p.heldWaiters)
+	p.heldWaiters = nil
 }
 
 func (p *pacer) replayMisses(misses ...*vswitch.Miss) {

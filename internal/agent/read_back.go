@@ -84,7 +84,7 @@ func (t *table) startReadBack() vswitch.ReadBack {
 	t.mutex.Unlock()
 
 	var started vswitch.ReadBack
-	if int(t.target.GetState().FlowCount)+t.countGrowth(next) == len(desired) {
+	if !t.slices.scheduler.IsPending() && int(t.target.GetState().FlowCount)+t.countGrowth(next) == len(desired) {
 		started = t.reader.target.StartReadBack(desired)
 	}
 	if started == nil && isResuming {

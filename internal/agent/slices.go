@@ -110,13 +110,14 @@ func (t *table) writeSlice() {
 	// An agent that has left its master writes nothing more in that epoch. The next sweep continues the slices.
 	isCurrent := t.input.IsStreaming() && t.input.GetFence().Epoch == t.slices.fence.Epoch
 	t.mutex.Unlock()
-	if isCurrent {
-		t.performSlice()
+	if isCurrent && t.pacer.paceSlice(t.slices.signal, t.performSlice) {
+		t.flushAndUnlock(false)
+		return
 	}
 	<-t.writeLock
 	select {
 	case <-t.changeSignal:
-		t.flush(false)
+		t.flushIfDue(true, nil)
 	default:
 	}
 }

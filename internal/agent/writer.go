@@ -28,6 +28,8 @@ type write struct {
 	batch   vswitch.Batch
 	// isWholeTable means that batch.Puts is the desired table, and that the switch must be read back.
 	isWholeTable, affectsRequirements bool
+	// wasPending is false for a slice.
+	wasPending bool
 }
 
 var writePool = sync.Pool{New: func() any { return new(write) }}
@@ -59,7 +61,7 @@ func (t *table) takeWrite() *write {
 	next := t.pending
 	t.pending = nil
 	if next != nil {
-		next.batch.Fence = t.input.GetFence()
+		next.batch.Fence, next.wasPending = t.input.GetFence(), true
 		t.updateLocalPorts(next)
 		// The Probe that reports this version must also report the problems that it causes.
 		if next.affectsRequirements && t.host != nil {

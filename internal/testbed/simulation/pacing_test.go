@@ -3,13 +3,16 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/agent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/pacing"
@@ -146,4 +149,35 @@ func TestRandomSchedulesWithHeldWrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestHeldWritesAndWaitsPassTheSlicesOfALargeView(t *testing.T) {
+	configure := func(config *agent.Config) { useSlowSwitch(100*time.Millisecond, 0)(config); useCachedSwitch(config) }
+	runMonitoredScenario(t, configure, func(w *world, h *hypervisor) {
+		const largePortCount = 10000
+		operations := putPorts(2*portCount, largePortCount, "hv-2")
+		for _, operation := range operations {
+			operation.GetPut().GetPort().Network = "large"
+		}
+		w.apply(intenttest.Put(&holdfastv1.Network{Id: "large", Tenant: "other", Cidrs: []string{"10.0.0.0/8"}}))
+		for part := range slices.Chunk(operations, 1000) {
+			w.apply(part...)
+		}
+		h.holdWrite()
+		h.mutex.Lock()
+		h.reportViolation = func(string, ...any) {} // The table lacks the later slices.
+		h.mutex.Unlock()
+		operations[0].GetPut().GetPort().Hypervisor = "hv-0"
+		w.apply(operations[0])
+		time.Sleep(150 * time.Millisecond)
+		version := w.apply(deletePort(8))
+		ctx, cancel := context.WithTimeout(w.ctx, 400*time.Millisecond)
+		defer cancel()
+		require.Len(w.t, h.getMaster().getSessionServer().WaitForVersion(ctx, version, []string{h.name}), 1)
+		w.apply(deletePort(9))
+		require.Less(w.t, h.GetState().FlowCount, uint64(2*largePortCount))
+		w.waitForDelivery(pacing.MaxDelay)
+		time.Sleep(5 * time.Second)
+		require.Zero(w.t, h.query(protocol.Query_KIND_VERIFY).Writes.SizeVT())
+	})
 }

@@ -33,6 +33,7 @@ type Scheduler struct {
 	lastWrite time.Time
 	// checkBucket limits the time that the switch spends on usage checks.
 	checkBucket bucket
+	slices      sliceBudget
 
 	// changes has the examined part of the pending write, and generation counts the calls of SetPending.
 	changes    map[flow.Key]*change

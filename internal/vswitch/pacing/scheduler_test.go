@@ -192,7 +192,7 @@ func TestDeletionOrModificationIsUrgentOnceItsFlowHasAPacket(t *testing.T) {
 			f.usedFlows = test.used
 			require.True(t, f.change(test.removed, test.added))
 
-			f.usedFlows = slices.Concat(newRule(1, 54), newPort(1, 101))
+			f.usedFlows = slices.Concat(newRule(1, 54), newPort(1, 101), newPort(2, 102))
 			require.False(t, f.change(test.removed, test.added))
 			f.advance(time.Second)
 			require.True(t, f.HasPending(), "other flows have packets")
@@ -340,4 +340,20 @@ func TestChecksTakeABoundedShareAndRevocationsComeFirst(t *testing.T) {
 	f.change(newRule(1, 53), nil)
 	f.advance(50 * time.Millisecond)
 	require.False(t, f.HasPending())
+}
+
+func TestSlicesPauseOnlyAfterABurst(t *testing.T) {
+	const sliceDuration = 20 * time.Millisecond
+	f := newFixture()
+	start, sliceCount := f.now, 0
+	for ; f.now.Sub(start) < 5*time.Minute; sliceCount++ {
+		if delay := f.GetSliceDelay(f.now); delay > 0 {
+			require.Greater(t, f.now.Sub(start), 5*time.Second)
+			require.Less(t, delay, 1100*time.Millisecond)
+			f.advance(delay)
+		}
+		f.advance(sliceDuration)
+		f.RecordSlice(f.now, sliceDuration)
+	}
+	require.InDelta(t, 0.3, float64(sliceCount)*sliceDuration.Minutes()/5, 0.03)
 }
