@@ -255,6 +255,9 @@ func (a *Agent) update(source *link, record func(*selector)) {
 	}
 	// Each delta postpones the deadline, and an early timer is harmless, so most deltas leave the timer alone.
 	delay := a.selector.decide()
+	if follower, isFollower := a.table.host.(vswitch.CurrencyFollower); isFollower {
+		follower.SetCurrent(a.selector.master.contact != nil && a.selector.master.isSwept() && a.selector.master.failure == nil)
+	}
 	if deadline := elapsed + delay; deadline < a.timerDeadline || a.timerDeadline <= elapsed+delay*2/3 {
 		a.timer.Reset(delay)
 		a.timerDeadline = deadline

@@ -40,6 +40,8 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 				requirements.Providers = map[uint32]entry.Provider{}
 			}
 			requirements.Providers[record.Partition.Number()] = record.Provider()
+		case entry.KindGatewayZone:
+			requirements.Gateways = append(requirements.Gateways, vswitch.LocalPort{Slot: record.GatewayZone().Slot, Tenant: record.GatewayZone().Tenant})
 		case entry.KindPortNetwork:
 			tenants[record.PortNetwork().Slot] = record.PortNetwork().Tenant
 		case entry.KindPortSecurity:
@@ -65,7 +67,9 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 		requirements.Ports[index].HasMetadata = hasMetadata[port.Slot]
 	}
 	requirements.MetadataClients = vswitch.NewMetadataClients(metadataSources, identityParts)
-	slices.SortFunc(requirements.Ports, func(a, b vswitch.LocalPort) int { return cmp.Compare(a.Slot, b.Slot) })
+	for _, ports := range [...][]vswitch.LocalPort{requirements.Ports, requirements.Gateways} {
+		slices.SortFunc(ports, func(a, b vswitch.LocalPort) int { return cmp.Compare(a.Slot, b.Slot) })
+	}
 	return requirements
 }
 

@@ -171,6 +171,25 @@ func (a Translate) appendWire(buffer []byte) []byte {
 	return wire.AppendUint32(buffer, uint32(a.IP))
 }
 
+// TranslateSourcePort is Translate of the source to IP and Port. No flow has it: it recreates a connection that has moved.
+type TranslateSourcePort struct {
+	Zone  Field
+	IP    entry.IP
+	Port  uint16
+	Table Table
+}
+
+func (a TranslateSourcePort) appendText(text []byte) []byte {
+	return fmt.Appendf(text, "ct(commit,table=%d,zone=%s,nat(src=%s:%d))", a.Table, a.Zone.formatBits(0, zoneWidth), a.IP, a.Port)
+}
+
+func (a TranslateSourcePort) appendWire(buffer []byte) []byte {
+	const natHasPort, rangeFlagsLength = 16, 6
+	buffer = Translate{a.Zone, FieldSourceIP, a.IP, a.Table}.appendWire(buffer)
+	wire.PutUint16(buffer[len(buffer)-rangeFlagsLength:], natHasIPv4|natHasPort)
+	return wire.AppendUint16(buffer, a.Port)
+}
+
 // TrackTranslated is Track, and also applies the NAT of the packet's connection.
 type TrackTranslated Track
 

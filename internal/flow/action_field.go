@@ -24,6 +24,9 @@ var (
 	})
 	codeLoad = declareAction(niciraAction+7, func(e *encodedAction) Action {
 		bitRange := wire.Uint16(e[10:])
+		if wire.Uint32(e[12:]) == legacyInPortHeader {
+			return ResetInputPort{}
+		}
 		return SetField{decodeSubfield(e[12:], bitRange>>6, bitRange&63+1), wire.Uint64(e[16:])}
 	})
 )
@@ -57,6 +60,19 @@ func (a SetWideField) appendText(text []byte) []byte {
 
 func (a SetWideField) appendWire(buffer []byte) []byte {
 	return Match{a.Field, a.Value, a.Field.FullMask()}.appendWire(codeSetField.appendHeader(buffer))
+}
+
+// ResetInputPort sets FieldInPort to PortAgent, so that the packet can leave through any port. OpenFlow forbids a SetField for that.
+type ResetInputPort struct{}
+
+// legacyInPortHeader is that of NXM_OF_IN_PORT, which has 16 bits.
+const legacyInPortHeader = 2
+
+func (ResetInputPort) appendText(text []byte) []byte { return append(text, "load:0xfffd->NXM_OF_IN_PORT[]"...) }
+
+func (ResetInputPort) appendWire(buffer []byte) []byte {
+	buffer = wire.AppendUint16(codeLoad.appendHeader(buffer), encodeBitRange(0, 16))
+	return wire.AppendUint64(wire.AppendUint32(buffer, legacyInPortHeader), PortAgent&0xffff)
 }
 
 // Move copies Source to Destination, which has the same width (NXAST_REG_MOVE). Neither is a subfield.

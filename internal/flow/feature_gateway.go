@@ -47,9 +47,6 @@ func matchExitingRouter(router uint64) Match {
 	return matchMasked(RegisterRouter, router, entry.MaxNetwork)
 }
 
-// resetInputPort lets the packet leave through any port, and keeps it from passing for one that must stay on this hypervisor.
-var resetInputPort = SetField{FieldInPort, PortAgent}
-
 // newGatewayTunnelRule sends a packet whose source MAC has prefix to the holder.
 func newGatewayTunnelRule(prefix, nextPrefix uint64) Rule {
 	return Rule{TableGatewayDispatch, priorityNormal, []Match{matchMasked(FieldEthSource, prefix, macPrefixMask)}, []Action{

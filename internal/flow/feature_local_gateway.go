@@ -78,17 +78,17 @@ var localGatewayFeature = feature{
 			return Rule{TableLocalSwitch, priorityNormal + 1, []Match{
 				matchExact(RegisterNetwork, network), matchTunnel, matchExact(FieldEthDestination, gatewayMACPrefix|ip),
 				matchMasked(FieldEthSource, unsentMACPrefix|router, 1<<48-1-tunnelCountMask),
-			}, []Action{resetInputPort, SetField{RegisterRouter, router}, Resubmit{TableGatewayHolder}, Resubmit{TableGatewayDispatch}}}
+			}, []Action{ResetInputPort{}, SetField{RegisterRouter, router}, Resubmit{TableGatewayHolder}, Resubmit{TableGatewayDispatch}}}
 		},
 		shapeGatewayOutbound: func(router, _, value uint64) Rule {
 			slot, ip := unpackWords(value)
 			return Rule{TableGatewayOutbound, priorityNormal, []Match{matchIPv4, matchRouter(router)},
-				[]Action{resetInputPort, SetField{RegisterSlot, slot}, Translate{RegisterSlot, FieldSourceIP, entry.IP(ip), TableGatewayZone}}}
+				[]Action{ResetInputPort{}, SetField{RegisterSlot, slot}, Translate{RegisterSlot, FieldSourceIP, entry.IP(ip), TableGatewayZone}}}
 		},
 		shapeGatewayRoutedOutbound: func(router, network, value uint64) Rule {
 			slot, ip := unpackWords(value)
 			return Rule{TableGatewayOutbound, priorityNormal, []Match{matchIPv4, matchRouter(router), matchExact(FieldTunnelID, network)},
-				slices.Concat([]Action{resetInputPort}, loadGateway(slot, network<<32|ip), leaveGateway)}
+				slices.Concat([]Action{ResetInputPort{}}, loadGateway(slot, network<<32|ip), leaveGateway)}
 		},
 		shapeGatewayZone: func(slot, router, address uint64) Rule {
 			return Rule{TableGatewayZone, priorityNormal, []Match{matchExact(FieldConntrackZone, slot), matchRouter(router)},
@@ -100,7 +100,7 @@ var localGatewayFeature = feature{
 		},
 		shapeGatewayEntry: func(router, _, slot uint64) Rule {
 			return Rule{TableGatewayInbound, priorityNormal, []Match{matchLocalHolder, matchRouter(router)}, []Action{
-				resetInputPort, Untrack{}, SetField{RegisterSlot, slot}, SetField{RegisterOrigin, originVerified}, SetField{registerPeer, 0},
+				ResetInputPort{}, Untrack{}, SetField{RegisterSlot, slot}, SetField{RegisterOrigin, originVerified}, SetField{registerPeer, 0},
 				SetField{RegisterMTU, 0}, SetField{registerHolder, holderEntered}, Resubmit{TableGatewayInbound},
 			}}
 		},

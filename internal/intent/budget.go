@@ -68,11 +68,6 @@ func CheckProposal(request *holdfastv1.ApplyRequest, settings *Settings) (Propos
 	if p.err != nil {
 		return Proposal{}, p.err
 	}
-	for _, source := range request.Operations {
-		if gateway := source.GetPut().GetRouter().GetGateway(); gateway != nil {
-			return Proposal{}, newError(Code_INVALID_ARGUMENT, "gateway", gateway.Network, "is not supported yet")
-		}
-	}
 	if p.requiredFeature.version > settings.GetFeatureVersion() {
 		return Proposal{OperationCount: len(request.Operations), NeedsRaise: true}, nil
 	}

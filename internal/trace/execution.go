@@ -60,6 +60,8 @@ func (e *execution) executeActions(actions []flow.Action) (next flow.Table, cont
 				return 0, false
 			}
 			fields[flow.FieldTTL].Low--
+		case flow.ResetInputPort:
+			fields[flow.FieldInPort].Low = flow.PortAgent
 		case flow.Untrack:
 			e.setConntrackFields(0, 0, Tuple{})
 		case flow.PushVLAN:

@@ -43,7 +43,9 @@ type Requirements struct {
 	Peers []entry.Prefix
 	// Ports is sorted by slot.
 	Ports []LocalPort
-	// Providers has the provider networks of the ports and of their floating IPs, by network number.
+	// Gateways is sorted by slot. They have no Name, and share the conntrack table as ports do.
+	Gateways []LocalPort
+	// Providers has the provider networks of the ports, their floating IPs and the gateways, by network number.
 	Providers       map[uint32]entry.Provider
 	MetadataClients MetadataClients
 }

@@ -12,6 +12,9 @@ func TestKernelDatapath(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T){
 		"ProviderNetworks":                    testProviderNetworks,
+		"Gateway":                             testGateway,
+		"GatewayMoves":                        testGatewayMovesWithItsConnections,
+		"GatewayFailsOver":                    testGatewayFailsOverWithoutControllers,
 		"VirtualIPs":                          testVirtualIPs,
 		"LiveMigration":                       testLiveMigration,
 		"MoveWithoutATarget":                  testConnectionsKeepTheirDirectionInAMoveWithoutATarget,

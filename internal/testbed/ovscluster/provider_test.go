@@ -33,17 +33,26 @@ func newProviderSite(t *testing.T) *providerSite {
 }
 
 func newProviderSiteWithOptions(t *testing.T, options cluster.Options) *providerSite {
-	s := &providerSite{newSiteWithOptions(t, options), &machine{Namespace: ovstest.NewNamespace(t), ip: netip.MustParseAddr("198.51.100.1"), port: &holdfastv1.Port{Id: "outside"}}}
+	return connectProvider(t, newSiteWithOptions(t, options))
+}
+
+// connectProvider starts the agents of base. Only its first two hypervisors get an uplink.
+func connectProvider(t *testing.T, base *site) *providerSite {
+	s := &providerSite{base, &machine{Namespace: ovstest.NewNamespace(t), ip: netip.MustParseAddr("198.51.100.1"), port: &holdfastv1.Port{Id: "outside"}}}
 	s.outside.MustRun(t, "ip link add eth0 up address 02:00:00:00:ff:01 type bridge")
 	s.outside.MustRun(t, "ip address add %s/24 dev eth0", s.outside.ip)
 	s.outside.MustRun(t, "ip address add %s/32 dev lo", remoteAddress)
 	s.outside.startServers(t)
-	for index, host := range s.hosts {
+	for index, host := range s.hosts[:2] {
 		s.outside.MustRun(t, "ip link add host%d up mtu 1400 master eth0 type veth peer name uplink netns %s", index, host.Namespace.GetPath())
 		s.outside.MustRun(t, "ethtool -K host%d tx off", index)
 		host.Namespace.MustRun(t, "ip link set uplink arp off up")
 		host.MustRun(t, "ovs-vsctl add-br br-ex -- set Bridge br-ex datapath_type=%s -- add-port br-ex uplink", host.GetDatapathType())
 		_, err := s.AddAgent(host, "--bridge-mappings", "physical:br-ex")
+		require.NoError(t, err)
+	}
+	for _, host := range s.hosts[2:] {
+		_, err := s.AddAgent(host)
 		require.NoError(t, err)
 	}
 	s.applyIntent(t, append(newTenant("red"), intenttest.Put(&holdfastv1.Network{

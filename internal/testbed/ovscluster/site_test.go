@@ -22,8 +22,10 @@ func TestMain(m *testing.M) { clustertest.MainWithoutLoad(m) }
 // site is a cluster and two hypervisors, whose namespaces a veth pair connects.
 type site struct {
 	*Deployment
-	ctx          context.Context
-	hosts        [2]*ovstest.Host
+	ctx   context.Context
+	hosts []*ovstest.Host
+	// underlay has the bridge between more than two hypervisors, with the ports host0, host1 and so on.
+	underlay     *ovstest.Namespace
 	machineCount int
 }
 
@@ -33,16 +35,36 @@ func newSiteWithoutAgents(t *testing.T) *site { return newSiteWithOptions(t, clu
 
 // newSiteWithOptions starts no agents.
 func newSiteWithOptions(t *testing.T, options cluster.Options) *site {
+	return newSiteWithHosts(t, options, 2)
+}
+
+// connectUnderlay gives each of namespaces the device "underlay". It returns site.underlay.
+func connectUnderlay(t *testing.T, namespaces []*ovstest.Namespace) *ovstest.Namespace {
+	if len(namespaces) == 2 {
+		namespaces[0].MustRun(t, "ip link add underlay type veth peer name underlay netns %s", namespaces[1].GetPath())
+		return nil
+	}
+	underlay := ovstest.NewNamespace(t)
+	underlay.MustRun(t, "ip link add underlay up type bridge")
+	for index, namespace := range namespaces {
+		underlay.MustRun(t, "ip link add host%d up master underlay type veth peer name underlay netns %s", index, namespace.GetPath())
+	}
+	return underlay
+}
+
+func newSiteWithHosts(t *testing.T, options cluster.Options, hostCount int) *site {
 	options.VoterCount = GetVoterCount()
-	namespaces := [2]*ovstest.Namespace{ovstest.NewNamespace(t), ovstest.NewNamespace(t)}
-	namespaces[0].MustRun(t, "ip link add underlay type veth peer name underlay netns %s", namespaces[1].GetPath())
+	var namespaces []*ovstest.Namespace
+	for range hostCount {
+		namespaces = append(namespaces, ovstest.NewNamespace(t))
+	}
 	timeout := 4 * time.Minute
 	if *isFullSize {
 		timeout = 30 * time.Minute
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
-	s := &site{ctx: ctx}
+	s := &site{ctx: ctx, hosts: make([]*ovstest.Host, hostCount), underlay: connectUnderlay(t, namespaces)}
 	var operations []*holdfastv1.Operation
 	for index, namespace := range namespaces {
 		s.hosts[index] = ovstest.NewHost(t, namespace)

@@ -3,6 +3,7 @@ package ovscluster
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -96,11 +97,23 @@ func testTunnelAdmitsOnlyRegisteredAddresses(t *testing.T) {
 
 // countFrames counts the frames with marker that reach the interface of m, whether or not its stack accepts them, until stop is called.
 func (m *machine) countFrames(t *testing.T, marker []byte) (stop func() int) {
+	return m.countFramesFrom(t, marker, "")
+}
+
+// countFramesFrom is countFrames for the frames that device receives, unless that is "".
+func (m *machine) countFramesFrom(t *testing.T, marker []byte, device string) (stop func() int) {
 	var socket int
 	require.NoError(t, m.Enter(func() (err error) {
 		protocol := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_ALL))
 		socket, err = unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, int(protocol))
-		return err
+		if err != nil || device == "" {
+			return err
+		}
+		link, err := net.InterfaceByName(device)
+		if err != nil {
+			return err
+		}
+		return errors.Join(unix.Bind(socket, &unix.SockaddrLinklayer{Protocol: protocol, Ifindex: link.Index}), unix.SetsockoptInt(socket, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1))
 	}))
 	require.NoError(t, unix.SetsockoptTimeval(socket, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Usec: 100_000}))
 	var reading sync.WaitGroup

@@ -36,22 +36,26 @@ func ListConnections(zones []uint16) (map[uint16][]vswitch.TrackedConnection, er
 		if !slices.Contains(zones, zone) {
 			return
 		}
-		tuple := findValue(attributes, nl.CTA_TUPLE_ORIG)
-		ips, transport := findValue(tuple, nl.CTA_TUPLE_IP), findValue(tuple, nl.CTA_TUPLE_PROTO)
-		readEndpoint := func(ipType, portType uint16) netip.AddrPort {
-			address, _ := netip.AddrFromSlice(findValue(ips, ipType)) // The dump has only IPv4.
-			return netip.AddrPortFrom(address, uint16(readNumber(transport, portType, 2)))
-		}
-		protocol, state := uint8(readNumber(transport, nl.CTA_PROTO_NUM, 1)), readTCPState(attributes)
-		isAnswered := readNumber(attributes, nl.CTA_STATUS, 4)&statusSeenReply != 0
-		if protocol == unix.IPPROTO_UDP || protocol == unix.IPPROTO_TCP && isAnswered && state >= nl.TCP_CONNTRACK_ESTABLISHED && state <= nl.TCP_CONNTRACK_CLOSE_WAIT {
-			connections[zone] = append(connections[zone], vswitch.TrackedConnection{IsUnanswered: !isAnswered, Connection: vswitch.Connection{
-				Protocol: protocol, Mark: readNumber(attributes, nl.CTA_MARK, 4),
-				Source: readEndpoint(nl.CTA_IP_V4_SRC, nl.CTA_PROTO_SRC_PORT), Destination: readEndpoint(nl.CTA_IP_V4_DST, nl.CTA_PROTO_DST_PORT),
-			}})
+		if connection, isOpen := parseConnection(attributes); isOpen {
+			connections[zone] = append(connections[zone], connection)
 		}
 	})
 	return connections, err
+}
+
+func parseConnection(attributes []byte) (connection vswitch.TrackedConnection, isOpen bool) {
+	tuple := findValue(attributes, nl.CTA_TUPLE_ORIG)
+	ips, transport := findValue(tuple, nl.CTA_TUPLE_IP), findValue(tuple, nl.CTA_TUPLE_PROTO)
+	readEndpoint := func(ipType, portType uint16) netip.AddrPort {
+		address, _ := netip.AddrFromSlice(findValue(ips, ipType)) // The dump has only IPv4.
+		return netip.AddrPortFrom(address, uint16(readNumber(transport, portType, 2)))
+	}
+	protocol, state := uint8(readNumber(transport, nl.CTA_PROTO_NUM, 1)), readTCPState(attributes)
+	isAnswered := readNumber(attributes, nl.CTA_STATUS, 4)&statusSeenReply != 0
+	return vswitch.TrackedConnection{IsUnanswered: !isAnswered, Connection: vswitch.Connection{
+		Protocol: protocol, Mark: readNumber(attributes, nl.CTA_MARK, 4),
+		Source: readEndpoint(nl.CTA_IP_V4_SRC, nl.CTA_PROTO_SRC_PORT), Destination: readEndpoint(nl.CTA_IP_V4_DST, nl.CTA_PROTO_DST_PORT),
+	}}, protocol == unix.IPPROTO_UDP || protocol == unix.IPPROTO_TCP && isAnswered && state >= nl.TCP_CONNTRACK_ESTABLISHED && state <= nl.TCP_CONNTRACK_CLOSE_WAIT
 }
 
 var dumpPattern = regexp.MustCompile(`(?m)^(tcp|udp),orig=\(src=([\d.]+),dst=([\d.]+),sport=(\d+),dport=(\d+)\),reply=\([^)]*\),zone=\d+(?:,mark=(\d+))?(?:,protoinfo=\(state=(\w+))?`)

@@ -73,7 +73,8 @@ func (s *Switch) limitConnections(ctx context.Context) {
 
 // poll makes a pass if one is due, and publishes its findings.
 func (l *connectionLimiter) poll(bridge *bridgeRow) {
-	start, ports := time.Now(), l.owner.getRequirements().Ports
+	requirements := l.owner.getRequirements()
+	start, ports := time.Now(), slices.Concat(requirements.Ports, requirements.Gateways)
 	l.datapath = datapath{l.owner.config.RunDirectory, bridge.getDatapathType()}
 	usage, err := l.datapath.readConntrackUsage()
 	freeCount, lastFreeCount := usage.GetFreeCount(), l.usage.GetFreeCount()

@@ -107,7 +107,7 @@ func (o *observation) listProviderProblems(requirements vswitch.Requirements) (p
 	for _, network := range slices.Sorted(maps.Keys(requirements.Providers)) {
 		if provider := requirements.Providers[network]; !slices.Contains(o.physicalNetworks, provider.PhysicalNetwork) {
 			problems = append(problems, newProblem(vswitch.ScopeSetup,
-				"a port or floating IP needs the provider network with VNI %d and VLAN %d, whose physical_network is not in --bridge-mappings", network, provider.VLAN))
+				"a port, floating IP or gateway needs the provider network with VNI %d and VLAN %d, whose physical_network is not in --bridge-mappings", network, provider.VLAN))
 		}
 	}
 	return problems

@@ -1,6 +1,7 @@
 package ovs
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -150,14 +151,11 @@ func (t connectionTracker) IsZonePrepared(zone uint16) bool {
 	return isUsed
 }
 
-// splitRetained separates the released zones that may be flushed from those whose connections a Relocation has yet to list.
+// splitRetained separates the released zones that may be flushed from those whose connections a Relocation or a gateway.Elector may yet list.
 func (s *Switch) splitRetained(released []uint16) (free, retained []uint16) {
-	sorted := s.retainedZones.Load()
-	if sorted == nil {
-		return released, nil
-	}
+	sorted := cmp.Or(s.retainedZones.Load(), new([]uint16))
 	for _, zone := range released {
-		if _, isRetained := slices.BinarySearch(*sorted, zone); isRetained {
+		if _, isRetained := slices.BinarySearch(*sorted, zone); isRetained || s.gateways.isRetained(zone) {
 			retained = append(retained, zone)
 		} else {
 			free = append(free, zone)

@@ -10,6 +10,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/gateway"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -65,6 +66,10 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 		}
 		input := (*s.boundInterfaces.Load())[uint32(packet.Fields[flow.FieldInPort])]
 		message := responder.Packet{Fields: packet.Fields, Frame: packet.Frame, IsFromPatchPort: input != nil && input.isPatch()}
+		if gateway.IsForElector(message) {
+			s.gateways.forwardPacket(message)
+			return
+		}
 		if responder.IsRelocationMessage(message) {
 			s.forwardRelocationMessage(message)
 			return
@@ -153,6 +158,12 @@ func (s *Switch) announceNeighbors(change *tableChange) {
 		wait.Signal(s.localSignal)
 		wait.Signal(s.migrationSignal)
 		wait.Signal(s.portSignal)
+	}
+	isGateway := func(written openflow.Flow) bool {
+		return flow.Table(written.Table) == flow.TableGatewayHolder || flow.Table(written.Table) == flow.TableGatewayZone
+	}
+	if slices.ContainsFunc(change.puts, isGateway) || slices.ContainsFunc(change.deletes, isGateway) {
+		wait.Signal(s.gateways.writeSignal)
 	}
 	var changed []responder.NeighborChange
 	for _, put := range change.neighbors {

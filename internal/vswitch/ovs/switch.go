@@ -106,6 +106,7 @@ type Switch struct {
 	metadata          metadataPort
 	maintenance       maintenance
 	maintenanceSignal chan struct{}
+	gateways          gatewayLink
 	markMutex         sync.Mutex
 	// healthMutex guards the next six fields, from which health is computed.
 	healthMutex      sync.Mutex
@@ -176,6 +177,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.observation, s.auxiliaryErrors = &observation{}, map[auxiliaryTask]string{}
 	s.migrationSignal, s.portSignal, s.relocationSignal = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.relocationPackets = make(chan responder.Packet, relocationQueueLength)
+	s.gateways.writeSignal = make(chan struct{}, 1)
 	s.transferRequests = make(chan responder.TransferRequest, packetQueueLength)
 	s.changedNeighbors, s.localSignal = make(chan []responder.NeighborChange, packetQueueLength), make(chan struct{}, 1)
 	state, err := file.loadState()
@@ -213,6 +215,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.workers.Go(func() { s.transferContinuously(lifetime) })
 	s.workers.Go(func() { s.repairLateTransfers(lifetime) })
 	s.workers.Go(func() { s.relocateContinuously(lifetime) })
+	s.workers.Go(func() { s.electContinuously(lifetime) })
 	select {
 	case <-s.invalidated: // The caller's first Synchronize covers it.
 		s.needsReadBack.Store(false)

@@ -65,19 +65,24 @@ func (s *Switch) removeEmptyZones(d datapath, zones []uint16) []uint16 {
 	return slices.DeleteFunc(slices.Clone(zones), func(zone uint16) bool { return limits[zone].limit > 0 && limits[zone].count == 0 })
 }
 
+// deleteKernelEntries empties zones in one walk.
+func (d datapath) deleteKernelEntries(zones []uint16) error {
+	return runInSwitchNamespace(d.runDirectory, func() error {
+		entries, err := conntrack.ListEntries(zones)
+		if err != nil {
+			return err
+		}
+		return conntrack.DeleteEntries(slices.Concat(slices.Collect(maps.Values(entries))...))
+	})
+}
+
 // flushLargeTable empties zones with the fewest walks. The caller holds mutex.
 func (s *Switch) flushLargeTable(target datapath, zones []uint16) error {
 	if zones = s.removeEmptyZones(target, zones); len(zones) == 0 {
 		return nil
 	}
 	if target.kind == kernelDatapath {
-		err := runInSwitchNamespace(target.runDirectory, func() error {
-			entries, err := conntrack.ListEntries(zones)
-			if err != nil {
-				return err
-			}
-			return conntrack.DeleteEntries(slices.Concat(slices.Collect(maps.Values(entries))...))
-		})
+		err := target.deleteKernelEntries(zones)
 		if err == nil {
 			return nil
 		}

@@ -203,7 +203,7 @@ func (r *Responder) askForHolder(local *localView, network *networkView, key flo
 		}
 	}
 	if sender.IP == 0 || !isUnicast(key.IP) {
-		return err
+		return errors.Join(err, r.askForGateway(local, key, destination))
 	}
 	err = errors.Join(err, r.sendToProvider(key.Network, encodeDirectedARPRequest(getFloatingNeighbor(sender), Neighbor{IP: key.IP}, destination)))
 	if routes := r.readGuestRoutes(key.Network); routes.isNextHop(key.IP) && routes.findCIDR(key.IP) != routes.findCIDR(sender.IP) {

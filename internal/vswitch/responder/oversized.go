@@ -32,11 +32,16 @@ func (r *Responder) handleOversized(packet *Packet) error {
 	packet.Fields[flow.RegisterMTU] &^= flow.MTUExceeded
 	packet.Fields[flow.RegisterRequest] = 0
 	next := flow.TableResolved
-	if packet.Fields[flow.RegisterMTU]&flow.MTUFragmentChecked != 0 {
+	switch flags := packet.Fields[flow.RegisterMTU]; {
+	case flags&flow.MTUFragmentChecked != 0:
 		next = flow.TableLocalSwitch
+	case flags&flow.MTUGatewayOutbound != 0:
+		next = flow.TableGatewayExit
+	case flags&flow.MTUGatewayInbound != 0:
+		next = flow.TableGatewayInbound
 	}
 	if header.Flags&layers.IPv4DontFragment != 0 && header.Length > mtu {
-		if next != flow.TableResolved {
+		if next == flow.TableLocalSwitch {
 			return r.resumePacket(packet, next) // TableResolved returns it after the translation.
 		}
 		return r.reportOversized(packet, ethernet, header, mtu)
@@ -104,16 +109,17 @@ func (r *Responder) reportOversized(packet *Packet, ethernet *layers.Ethernet, h
 		return encodeFrame(sourceMAC, destinationMAC, layers.EthernetTypeIPv4, newIPHeader(sourceIP, senderIP, layers.IPProtocolICMPv4),
 			&layers.ICMPv4{TypeCode: layers.CreateICMPv4TypeCode(flow.ICMPUnreachable, flow.ICMPFragmentationNeeded), Seq: mtu}, gopacket.Payload(quoted))
 	}
+	if gateway, found := local.gateways[packet.getSlot()]; found {
+		// The gateway has not translated the packet yet.
+		gatewayMAC := entry.GetFloatingMAC(gateway.IP)
+		return r.sendOutboundError(gateway.Network, gateway.Slot, uint64(gateway.Router), encodeError(gatewayMAC, gatewayMAC, gateway.IP))
+	}
 	for _, floating := range local.floatingIPs {
 		switch {
 		case entry.NewMAC(ethernet.SrcMAC) == flow.OutsideMAC && floating.PortNetwork == network && floating.PortIP == receiverIP:
 			replaceQuotedIP(quoted, ipDestinationOffset, floating.IP)
 			floatingMAC := entry.GetFloatingMAC(floating.IP)
-			// The port's meter applies if the next hop is unknown. A request other than 0 keeps TableOutbound from returning the error for a translation.
-			return r.target.SendPacket(flow.PortAgent, []flow.Action{
-				flow.SetField{Field: flow.RegisterNetwork, Value: uint64(floating.Network)}, flow.SetField{Field: flow.RegisterSlot, Value: uint64(local.findSlot(network, receiverIP))},
-				flow.SetField{Field: flow.RegisterRequest, Value: uint64(flow.RequestOutboundError)}, flow.Resubmit{Table: flow.TableOutbound},
-			}, encodeError(floatingMAC, floatingMAC, floating.IP))
+			return r.sendOutboundError(floating.Network, local.findSlot(network, receiverIP), packet.Fields[flow.RegisterRouter], encodeError(floatingMAC, floatingMAC, floating.IP))
 		case floating.Network == network && floating.IP == senderIP:
 			senderIP = floating.PortIP
 			replaceQuotedIP(quoted, ipSourceOffset, senderIP)
@@ -131,6 +137,16 @@ func (r *Responder) reportOversized(packet *Packet, ethernet *layers.Ethernet, h
 		senderMAC = port.interfaceMAC // The translation has replaced it.
 	}
 	return r.sendToPort(port.slot, encodeError(router.MAC, senderMAC, router.IP))
+}
+
+// sendOutboundError routes frame in a provider network. The meter of slot applies if the next hop is unknown.
+func (r *Responder) sendOutboundError(network uint32, slot uint16, router uint64, frame []byte) error {
+	// A request other than 0 keeps TableOutbound from returning the error for a translation.
+	return r.target.SendPacket(flow.PortAgent, []flow.Action{
+		flow.SetField{Field: flow.RegisterNetwork, Value: uint64(network)}, flow.SetField{Field: flow.RegisterSlot, Value: uint64(slot)},
+		flow.SetField{Field: flow.RegisterRouter, Value: router}, flow.SetField{Field: flow.RegisterRequest, Value: uint64(flow.RequestOutboundError)},
+		flow.Resubmit{Table: flow.TableOutbound},
+	}, frame)
 }
 
 // replaceQuotedIP leaves the transport checksum, which no receiver of an ICMP error can verify.

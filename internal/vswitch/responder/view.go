@@ -12,6 +12,9 @@ type localView struct {
 	ports       map[uint16]*localPort
 	floatingIPs []entry.FloatingIP
 	migrations  []entry.PortMigration
+	// gateways is indexed by slot, and gatewayNetworks has their provider networks.
+	gateways        map[uint16]entry.LocalGateway
+	gatewayNetworks []uint32
 	// providers has the provider networks of the ports and the floating IPs.
 	providers map[uint32]entry.Provider
 }
@@ -67,6 +70,8 @@ func (r *Responder) buildLocalView() *localView {
 			local.floatingIPs = append(local.floatingIPs, record.FloatingIP())
 		case entry.KindPortMetadata:
 			getPort(record.PortMetadata().Slot).metadataIP = record.PortMetadata().ServiceIP
+		case entry.KindLocalGateway:
+			local.addGateway(record.LocalGateway())
 		case entry.KindPortName:
 			getPort(record.PortName().Slot).name = record.PortName().Name
 		case entry.KindPortMAC:

@@ -10,9 +10,9 @@ import (
 // learnedCookie marks the flows of a flow.LearnedKey. CountFlows and the flow monitor omit them.
 const learnedCookie = 0x484c << 48 // "HL"
 
-// IsLearned reports whether PutLearned has written f.
+// IsLearned reports whether PutLearned or WriteHolders has written f.
 func (f Flow) IsLearned() bool {
-	return f.Cookie == learnedCookie && flow.Table(f.Table) == flow.TableLearned
+	return f.Cookie == learnedCookie && flow.Table(f.Table) == flow.TableLearned || f.isHolder()
 }
 
 // PutLearned adds or replaces one flow, outside any bundle.
@@ -30,17 +30,14 @@ func (c *Connection) modifyLearned(command uint8, rule flow.Rule) error {
 	return c.runWithBarrier(request)
 }
 
-// ReplaceLearned atomically replaces all flows that IsLearned reports with rules.
+// ReplaceLearned atomically replaces all flows of PutLearned with rules.
 func (c *Connection) ReplaceLearned(rules []flow.Rule) error {
 	puts := make([]Flow, len(rules))
 	for index, rule := range rules {
 		puts[index] = EncodeRule(rule)
 		puts[index].Cookie = learnedCookie
 	}
-	if err := c.StageBundle([]Flow{{Table: uint8(flow.TableLearned), Cookie: learnedCookie, SelectsByCookie: true}}, puts); err != nil {
-		return err
-	}
-	return c.CommitBundle()
+	return c.writeBundle([]Flow{{Table: uint8(flow.TableLearned), Cookie: learnedCookie, SelectsByCookie: true}}, puts)
 }
 
 // ListValidLearned is ListLearned without the flows that no flow.LearnedKey produces. It reports whether there are any.

@@ -82,6 +82,26 @@ func (c *Connection) readPacketIn(reader *bufio.Reader, statedLength int) error 
 
 // SendPacket executes actions on frame, as if it had arrived at inPort.
 func (c *Connection) SendPacket(inPort uint32, actions []flow.Action, frame []byte) error {
+	request := c.newExchange()
+	if err := request.addPacketOut(inPort, actions, frame); err != nil {
+		return err
+	}
+	return c.runWithBarrier(request)
+}
+
+// SendPacketBatch is SendPacket from flow.PortAgent for count packets, in one exchange.
+func (c *Connection) SendPacketBatch(count int, getPacket func(index int) (actions []flow.Action, frame []byte)) error {
+	request := c.newExchange()
+	for index := range count {
+		actions, frame := getPacket(index)
+		if err := request.addPacketOut(flow.PortAgent, actions, frame); err != nil {
+			return err
+		}
+	}
+	return c.runWithBarrier(request)
+}
+
+func (e *exchange) addPacketOut(inPort uint32, actions []flow.Action, frame []byte) error {
 	const actionsOffset = 16
 	body := wire.AppendUint64(wire.AppendUint32(wire.AppendUint32(nil, noBuffer), inPort), 0)
 	body = flow.AppendActions(body, actions)
@@ -89,7 +109,6 @@ func (c *Connection) SendPacket(inPort uint32, actions []flow.Action, frame []by
 	if headerLength+len(body)+len(frame) > wholePacket {
 		return fmt.Errorf("a frame of %d bytes exceeds an OpenFlow message", len(frame))
 	}
-	request := c.newExchange()
-	request.add(typePacketOut, append(body, frame...))
-	return c.runWithBarrier(request)
+	e.add(typePacketOut, append(body, frame...))
+	return nil
 }

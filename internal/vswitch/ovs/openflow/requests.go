@@ -215,6 +215,10 @@ func (c *Connection) CountFlows() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	holders, err := c.DumpFlows(holderCookie, math.MaxUint64)
+	if err != nil {
+		return 0, err
+	}
 	missCount, err := c.CountMissFlows()
 	if err != nil {
 		return 0, err
@@ -228,7 +232,7 @@ func (c *Connection) CountFlows() (uint64, error) {
 			flowCount += uint64(wire.Uint32(body[activeCountOffset:]))
 		}
 	}
-	return flowCount - min(flowCount, uint64(len(learned))+missCount), err
+	return flowCount - min(flowCount, uint64(len(learned)+len(holders))+missCount), err
 }
 
 // DumpFlows returns the flows whose cookie equals cookie in the bits of cookieMask.

@@ -1,0 +1,34 @@
+package responder
+
+import (
+	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+)
+
+// This file has what the holder of a gateway needs of a Responder. Package gateway elects it, and sends all ARP from its address.
+
+// askForGateway asks destination for an address of a provider network without a sender IP (RFC 5227), because this
+// hypervisor may not hold any of its gateways there. It does nothing if it has none.
+func (r *Responder) askForGateway(local *localView, key flow.LearnedKey, destination entry.MAC) error {
+	if !slices.Contains(local.gatewayNetworks, key.Network) || !isUnicast(key.IP) {
+		return nil
+	}
+	return r.sendToProvider(key.Network, encodeDirectedARPRequest(Neighbor{MAC: flow.GetGatewayHostMAC(local.host.TunnelIP)}, Neighbor{IP: key.IP}, destination))
+}
+
+func (l *localView) addGateway(gateway entry.LocalGateway) {
+	if l.gateways == nil {
+		l.gateways = map[uint16]entry.LocalGateway{}
+	}
+	l.gateways[gateway.Slot] = gateway
+	if !slices.Contains(l.gatewayNetworks, gateway.Network) {
+		l.gatewayNetworks = append(l.gatewayNetworks, gateway.Network)
+	}
+}
+
+// ComputeBroadcastInterval returns the seconds between two repeated announcements of an address in a network with routes.
+func ComputeBroadcastInterval(routes []entry.GuestRoute) int {
+	return guestRoutes(routes).getBroadcastInterval()
+}
