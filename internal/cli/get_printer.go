@@ -103,7 +103,7 @@ var resourceHeadings = map[string][]any{
 	"port":           {"NETWORK", "MAC", "IPS", "HYPERVISOR", "SECURITY_GROUPS"},
 	"security_group": {"TENANT"},
 	"security_rule":  {"SECURITY_GROUP", "DIRECTION", "PROTOCOL", "PORTS", "REMOTE"},
-	"router":         {"TENANT", "INTERFACES", "ROUTES"},
+	"router":         {"TENANT", "INTERFACES", "ROUTES", "GATEWAY", "GATEWAY_HYPERVISORS"},
 	"floating_ip":    {"NETWORK", "IP", "PORT", "PORT_IP"},
 }
 
@@ -144,7 +144,7 @@ func getResourceCells(resource *holdfastv1.Resource) []any {
 		}
 		return []any{rule.GetSecurityGroup(), rule.GetDirection(), rule.GetProtocol(), ports, cmp.Or(rule.GetRemoteGroup(), rule.GetRemoteCidr(), "any")}
 	case *holdfastv1.Resource_Router:
-		return []any{kind.Router.GetTenant(), len(kind.Router.GetInterfaces()), len(kind.Router.GetRoutes())}
+		return []any{kind.Router.GetTenant(), len(kind.Router.GetInterfaces()), len(kind.Router.GetRoutes()), kind.Router.GetGateway().GetIps(), kind.Router.GetGateway().GetHypervisors()}
 	case *holdfastv1.Resource_FloatingIp:
 		return []any{kind.FloatingIp.GetNetwork(), kind.FloatingIp.GetIp(), kind.FloatingIp.GetPort(), kind.FloatingIp.GetPortIp()}
 	}

@@ -68,7 +68,9 @@ type ResetInputPort struct{}
 // legacyInPortHeader is that of NXM_OF_IN_PORT, which has 16 bits.
 const legacyInPortHeader = 2
 
-func (ResetInputPort) appendText(text []byte) []byte { return append(text, "load:0xfffd->NXM_OF_IN_PORT[]"...) }
+func (ResetInputPort) appendText(text []byte) []byte {
+	return append(text, "load:0xfffd->NXM_OF_IN_PORT[]"...)
+}
 
 func (ResetInputPort) appendWire(buffer []byte) []byte {
 	buffer = wire.AppendUint16(codeLoad.appendHeader(buffer), encodeBitRange(0, 16))
