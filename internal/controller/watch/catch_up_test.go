@@ -27,15 +27,24 @@ func (p *pinCounter) pinCurrent() *watch.Pin {
 	return p.NewPin(p.state.ShareSnapshot(), func() { p.shareCount.Add(-1) })
 }
 
+// applyDifference is applyChanges for a coalesced transaction, each of whose changes must have an effect.
+func (s resourceSet) applyDifference(t *testing.T, changes []*holdfastv1.ResourceChange) {
+	for index, change := range changes {
+		previous := s[change.Kind+"/"+change.Id]
+		s.applyChanges(t, changes[index:index+1])
+		require.NotEqual(t, previous, s[change.Kind+"/"+change.Id], "%v changes nothing", change)
+	}
+}
+
+// applyChanges admits an update with an equal form, as that of a rule whose group gets another tenant.
 func (s resourceSet) applyChanges(t *testing.T, changes []*holdfastv1.ResourceChange) {
 	for _, change := range changes {
-		previous, exists := s[change.Kind+"/"+change.Id]
+		_, exists := s[change.Kind+"/"+change.Id]
 		require.Equal(t, change.Action != "create" && change.Action != "enter", exists, "%v", change)
 		delete(s, change.Kind+"/"+change.Id)
 		if change.Resource != nil {
 			s.put(change.Resource)
 		}
-		require.NotEqual(t, previous, s[change.Kind+"/"+change.Id], "%v changes nothing", change)
 	}
 }
 
@@ -61,7 +70,7 @@ func TestCatchUpLeadsFromACompactedVersionToTheHistory(t *testing.T) {
 			part, isDone := catchUp.Read()
 			require.False(t, isDone || part.GetIsIncomplete())
 			require.Equal(t, f.state.GetVersion(), catchUp.GetVersion())
-			mirror.applyChanges(t, part.GetChanges())
+			mirror.applyDifference(t, part.GetChanges())
 			require.Equal(t, f.listAt(f.state.GetVersion(), filter, 1000), mirror, "seed %d: %+v", seed, filter)
 			for _, change := range part.GetChanges() {
 				actions[change.Action] = true
@@ -92,7 +101,7 @@ func TestLargeDifferenceSpansPartsOfOneSnapshot(t *testing.T) {
 		part, _ := catchUp.Read()
 		require.Equal(t, catchUp.GetVersion() == 0, part.IsIncomplete)
 		require.Less(t, part.SizeVT(), 128<<10)
-		mirror.applyChanges(t, part.Changes)
+		mirror.applyDifference(t, part.Changes)
 		f.apply(intenttest.NewRequest(intenttest.PutHypervisors(5001 + partCount)[5000:]...))
 	}
 	require.Greater(t, partCount, 1)

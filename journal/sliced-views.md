@@ -1,0 +1,32 @@
+# A large view enters a switch in slices
+
+## Problem
+
+The first port of a tenant with 50,000 ports gives its switch 150,000 flows or more. They were one batch, which took Open vSwitch about 2 s, and every other tenant's change waited behind it. So did the removal after the last port.
+
+## Design
+
+No packet can reach a partition that no active port depends on, so its flows need no atomic write. The agent's input stays exact and verified. Package `slicing` sits between that input and the writer.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Who slices | The agent | The controller: each slice would need a digest of a partial view, which the backups would have to share, and a version that is partly sent. It would also take the transfer off the path, which the agent's slices do not. |
+| What keeps a new port inactive | It lacks its flow in table 15, which every packet from or to it passes. That write also flushes its conntrack zone, so a migration's transfer waits for it as before. | Its input and output flows: a migration's copies would pass the partial tables, and a missing owner would end the transferred connections. |
+| What is unreachable | The agent derives each port's partitions from the entries. A partition that no port explains is never deferred. | Everything that enters a view: a rule that names a large group for an active port must arrive together with the removal of the rule that it replaces. |
+| Changes during the slices | The records are in buckets by address, and a bucket is netted when it is written | An index of the unwritten records costs as much as their write on a simulated switch. |
+| Two large views | The smallest one that a port waits for goes first | One queue: a leaving view would delay an entering one. |
+| The switch's version | Advances at once. The agent reports the inactive slots beside it. | Holding the version back would delay every tenant's waits, and look like a lagging switch to admission. |
+| A failover | The slices pause until the next sweep, because an agent writes nothing in an epoch that it has left | Finishing them first would delay the failover by seconds. |
+
+Flows of two partitions can have one key: the members of two groups that succeed each other at one index, and a local public address and a neighbor of its network. Such partitions are written at once. The random test found the second case.
+
+## What the checker verifies
+
+The agent declares which partitions are pending, and which batches are slices. The checker trusts nothing else:
+
+- Its own model says which ports reach those partitions. These must be inactive, and none may have been active before.
+- After every other batch, the table must equal the expected one but for those ports and the pending partitions' changes.
+- The slices of a view together may write no more than those changes, and no port's flow.
+- The batch that closes a view must leave it exact. Its changes arrive only then, also for latencies and waits.
+
+`TestSlicedViewsAreExact` runs random intents with slices of one to three records. `TestDefectsOfSlicesAreFound` plants six defects. `TestLargeViewDelaysOnlyItsOwnPort` covers status, waits and a failover in a cluster.
