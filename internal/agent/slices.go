@@ -72,7 +72,7 @@ func (t *table) deferLargeViews(next *write) {
 func (w *write) setRecords(records *slicing.Write) {
 	w.backlog.Reset()
 	w.backlog.Add(&reconcile.Change{Removed: records.Removed, Added: records.Added})
-	w.batch.Slicing = records.Slicing
+	w.batch.Slicing, w.batch.ExpectedGrowth = records.Slicing, records.ExpectedGrowth
 }
 
 // continueSlices follows each write, whose result is err. It requires writeLock.

@@ -56,7 +56,20 @@ func (b *Backlog) addCount(record entry.Record, difference int32) {
 
 // moveToCounts adds difference to the count of each of records that has one, and returns the others.
 func (b *Backlog) moveToCounts(records []entry.Record, difference int32) []entry.Record {
+	// A few small changes usually follow a large one, and a Bloom filter spares most of its records the lookup.
+	const goldenRatio, filterShift = 0x9e3779b97f4a7c15, 64 - 14
+	var filter [1 << (64 - filterShift - 6)]uint64
+	isFiltered := len(records) > len(filter)
+	if isFiltered {
+		for key := range b.counts.All() {
+			bit := key[1] * goldenRatio >> filterShift
+			filter[bit/64] |= 1 << (bit % 64)
+		}
+	}
 	return slices.DeleteFunc(records, func(record entry.Record) bool {
+		if bit := record.Key * goldenRatio >> filterShift; isFiltered && !record.IsWide() && filter[bit/64]>>(bit%64)&1 == 0 {
+			return false
+		}
 		_, isCounted := b.counts.Find(b.getRecordKey(record))
 		if isCounted {
 			b.addCount(record, difference)

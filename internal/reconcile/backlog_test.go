@@ -43,3 +43,17 @@ func TestBacklogIsTheNetDifferenceAndStaysBounded(t *testing.T) {
 		require.ElementsMatch(t, listRecords(current.subtract(written)), added, "seed %d", seed)
 	}
 }
+
+func TestBacklogNetsSmallChangesAgainstALargeOne(t *testing.T) {
+	var large []entry.Record
+	for ip := range entry.IP(5000) {
+		large = append(large, entry.Record{Partition: 1, Entry: entry.Neighbor{IP: ip}.Encode()},
+			entry.Record{Partition: 1, Entry: entry.IPv6Neighbor{IP: entry.IPv6{Low: uint64(ip)}}.Encode()})
+	}
+	var backlog Backlog
+	backlog.Add(&Change{Added: large})
+	backlog.Add(&Change{Removed: large[:100]})
+	removed, added := backlog.GetDifference()
+	require.Empty(t, removed)
+	require.Equal(t, large[100:], added)
+}

@@ -59,6 +59,8 @@ type Batch struct {
 	Puts    []flow.Flow // Flows to add, or to replace the flow with the same key.
 	Deletes []flow.Key
 	Slicing Slicing
+	// ExpectedGrowth estimates how many flows that are not wide this slice and the rest of its view add.
+	ExpectedGrowth int
 	// Replaced may list the flows that Puts replace, among others. It keeps the counters exact until a BackgroundReader has read its table.
 	Replaced []flow.Flow
 }

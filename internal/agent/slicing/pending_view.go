@@ -24,6 +24,8 @@ type pendingView struct {
 	// bucketSize is the expected length of a bucket's first content.
 	bucketSize              int
 	nextBucket, recordCount int
+	// growth is the net number of records that are not wide and that were added since the last slice.
+	growth int
 	// conjunctions has each entry.Conjunction that has passed through the view.
 	conjunctions []entry.Record
 }
@@ -42,6 +44,9 @@ func (v *pendingView) addRecords(side int, records []entry.Record) {
 			*bucket = make([]entry.Record, 0, v.bucketSize*9/8)
 		}
 		*bucket = append(*bucket, record)
+		if !record.IsWide() {
+			v.growth += 2*side - 1
+		}
 		if record.Kind() == entry.KindConjunction {
 			v.conjunctions = append(v.conjunctions, record)
 		}

@@ -25,6 +25,8 @@ type Selector func(isSelected func(entry.PartitionID) bool) iter.Seq[entry.Recor
 type Write struct {
 	Removed, Added []entry.Record
 	vswitch.Slicing
+	// ExpectedGrowth is that of a vswitch.Batch.
+	ExpectedGrowth int
 }
 
 // Scheduler holds what a switch lacks of the writes that it has seen. The zero value is empty. It is not safe for concurrent use.
@@ -274,6 +276,7 @@ func (s *Scheduler) TakeSlice(next *Write) {
 		return cmp.Or(cmp.Compare(isUnawaited[a], isUnawaited[b]), cmp.Compare(a.recordCount, b.recordCount))
 	})
 	if view.recordCount > s.getSliceSize() {
+		next.ExpectedGrowth, view.growth = max(view.growth, 0), 0
 		for len(next.Removed)+len(next.Added) <= s.getSliceSize()*3/4 && view.recordCount > 0 {
 			view.takeBucket(next)
 		}
