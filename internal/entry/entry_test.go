@@ -53,7 +53,7 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindMigrationCopy, Entry.MigrationCopy, MigrationCopy{}, MigrationCopy{MACLocation{mac, ip, number}, true, true})
 	checkRoundTrip(t, KindPortMigration, Entry.PortMigration, PortMigration{MaxSlot, MaxNetwork, mac, true, false}, PortMigration{IsProvider: true})
 	checkRoundTrip(t, KindProvider, Entry.Provider, Provider{HashPhysicalNetwork("public"), 4094, false}, Provider{VLAN: 4094, HasVersion4Flows: true})
-	checkRoundTrip(t, KindFloatingIP, Entry.FloatingIP, FloatingIP{MaxNetwork, ip, MaxNetwork, ip, false}, FloatingIP{MaxNetwork, ip, MaxNetwork, ip, true})
+	checkRoundTrip(t, KindFloatingIP, Entry.FloatingIP, FloatingIP{MaxNetwork, ip, MaxNetwork, ip, false, true}, FloatingIP{MaxNetwork, ip, MaxNetwork, ip, true, false})
 }
 
 func TestLargePartitionIsSplitIntoBoundedChunks(t *testing.T) {

@@ -24,7 +24,7 @@ const (
 	OptionUnfilteredPortsTracked PipelineOptions = 1 << 18
 	// OptionPeerOwnersCarried names the sender's owner in each packet to a floating IP.
 	OptionPeerOwnersCarried PipelineOptions = 1 << 19
-	// OptionGateways adds the static flows of routers' gateways.
+	// OptionGateways adds the static flows of routers' gateways, and of the floating IPs of virtual IPs.
 	OptionGateways PipelineOptions = 1 << 24
 	// OptionPublicAddressesOmitted replaces the flows of a provider network's remote floating IPs and foreign ports. It requires OptionPeerOwnersCarried.
 	OptionPublicAddressesOmitted PipelineOptions = 1 << 48

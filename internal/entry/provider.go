@@ -36,14 +36,16 @@ type FloatingIP struct {
 	PortIP      IP
 	// HasVersion4Flows adds the flows of feature version 4.
 	HasVersion4Flows bool
+	// IsVirtual says, from feature version 5, that PortIP is a virtual IP, which the local port need not hold.
+	IsVirtual bool
 }
 
 // Encode returns the entry.
 func (f FloatingIP) Encode() Entry {
-	return newExtendedEntry(KindFloatingIP, uint64(f.Network)<<32|uint64(f.IP), encodeBool(f.HasVersion4Flows)<<56|uint64(f.PortNetwork)<<32|uint64(f.PortIP))
+	return newExtendedEntry(KindFloatingIP, uint64(f.Network)<<32|uint64(f.IP), encodeBool(f.IsVirtual)<<57|encodeBool(f.HasVersion4Flows)<<56|uint64(f.PortNetwork)<<32|uint64(f.PortIP))
 }
 
 // FloatingIP decodes an entry of KindFloatingIP.
 func (e Entry) FloatingIP() FloatingIP {
-	return FloatingIP{uint32(e.Key>>32) & MaxNetwork, IP(e.Key), uint32(e.Value>>32) & MaxNetwork, IP(e.Value), e.Value>>56 == 1}
+	return FloatingIP{uint32(e.Key>>32) & MaxNetwork, IP(e.Key), uint32(e.Value>>32) & MaxNetwork, IP(e.Value), e.Value>>56&1 == 1, e.Value>>57&1 == 1}
 }

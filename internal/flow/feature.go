@@ -35,7 +35,7 @@ type entryDeclaration struct {
 }
 
 // flowList ends at its first zero key. A slice would make the caller's buffer escape to the heap.
-type flowList [12]Flow
+type flowList [13]Flow
 
 // Names formats the resources behind numbers, such as "network web".
 type Names struct {
@@ -55,7 +55,7 @@ var features = []*feature{
 	&interfaceMarkFeature,
 	&commitCopyFeature, &shortPathFeature, &markConjunctionFeature,
 	&unfilteredTrackingFeature,
-	&gatewayFeature, &localGatewayFeature,
+	&gatewayFeature, &localGatewayFeature, &virtualFloatingIPFeature,
 	&peerOwnerFeature,
 	&publicAddressFeature,
 	&metadataFeature, &portLimitFeature, &sharingFeature,

@@ -80,6 +80,9 @@ var floatingIPFeature = feature{
 				if floating.HasVersion4Flows {
 					appendFragmentTranslation(flows[:4], floating)
 				}
+				if floating.IsVirtual {
+					flows[12] = newFlow(shapeVirtualFloatingIP, outer, 0, inner)
+				}
 				return flows
 			},
 			func(record entry.Record, names Names) string {

@@ -19,6 +19,8 @@ const (
 	// holderEntered marks an inbound packet that the gateway has accepted, and holderUntranslated one that needs no more conntrack.
 	holderEntered      = 2
 	holderUntranslated = 3
+	// holderAnswered marks the gateway's own echo reply.
+	holderAnswered = 4
 )
 
 // Between hypervisors, an outbound packet has the VNI of the provider network. Its destination MAC ends in the gateway's

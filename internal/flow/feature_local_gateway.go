@@ -44,6 +44,8 @@ var localGatewayFeature = feature{
 		{Table: TableGatewayOutbound},
 		// The userspace datapath appends queued fragments of any zone and direction, so only the conntrack fields decide from here on.
 		{Table: TableGatewayZone},
+		// The kernel datapath leaves an echo reply to ovs-vswitchd, where the next conntrack action has no effect. This one only recirculates.
+		{TableGatewayZone, priorityOverride, []Match{matchIPv4, matchICMP, matchExact(registerHolder, holderAnswered), matchExact(FieldFragment, 0)}, leaveGateway},
 		{TableGatewayRouting, priorityOverride, []Match{matchState(StateTracked|StateSourceNAT, StateInvalid|StateReply), matchIPv4}, leaveGateway},
 		{TableGatewayRouting, priorityOverride, []Match{matchReply, matchIPv4}, checkOutsideSource},
 		newGatewayErrorExemption(ICMPUnreachable), newGatewayErrorExemption(ICMPTimeExceeded), newGatewayErrorExemption(ICMPParameterProblem),
@@ -107,9 +109,10 @@ var localGatewayFeature = feature{
 		shapeGatewayEcho: func(router, ip, _ uint64) Rule {
 			return Rule{TableGatewayInbound, priorityOverride,
 				[]Match{matchIPv4, matchICMP, matchEntered, matchRouter(router), matchExact(FieldDestinationIP, ip), matchExact(FieldFragment, 0), matchEchoRequest},
-				append([]Action{
+				[]Action{
 					Move{FieldEthDestination, FieldEthSource}, Move{FieldSourceIP, FieldDestinationIP}, SetField{FieldSourceIP, ip}, SetField{FieldTTL, 64}, SetField{FieldICMPType, ICMPEchoReply},
-				}, leaveGateway...)}
+					SetField{registerHolder, holderAnswered}, Track{RegisterSlot, TableGatewayZone},
+				}}
 		},
 		shapeGatewayInbound: func(router, ip, _ uint64) Rule {
 			return Rule{TableGatewayInbound, priorityNormal, []Match{matchIPv4, matchEntered, matchRouter(router), matchExact(FieldDestinationIP, ip)},

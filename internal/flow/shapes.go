@@ -116,6 +116,7 @@ const (
 	shapeGatewayRoutedInbound
 	shapeGatewayARP
 	shapeGatewayConflict
+	shapeVirtualFloatingIP
 	shapeMarkedInput
 	shapeOutputCheck
 	shapeMarkedOutput

@@ -119,7 +119,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableGatewayDispatch: {"gateway: dispatch", "two hypervisors have passed the packet on, and neither holds the gateway"},
 	TableGatewayOutbound: {"gateway: outbound", "the hypervisor is not among the gateway's"},
 	TableGatewayZone:     {"gateway: conntrack zone", "conntrack returned the packet from another zone"},
-	TableGatewayInbound:  {"gateway: inbound", "the hypervisor does not hold the gateway, or the packet is not for its IP"},
+	TableGatewayInbound:  {"gateway: inbound", "the hypervisor does not hold the gateway or the virtual IP, or the packet is not for its IP"},
 	TableGatewayRouting:  {"gateway: routing", "the packet is no reply to a connection through the gateway, or its source is in a CIDR of the router"},
 }
 

@@ -64,7 +64,7 @@ type Port struct {
 type PortExtension struct {
 	IsSecurityDisabled bool
 	Pairs              []AddressPair
-	// Translations is a copy of the port's floating IPs, each with its PortIP.
+	// Translations is a copy of the port's floating IPs, each with its PortIP, followed by those for which IsVirtual holds.
 	Translations []Translation
 	// NetworkTenant is a copy of its network's Tenant if the port states its own, and otherwise 0.
 	NetworkTenant uint32

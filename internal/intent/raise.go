@@ -16,9 +16,12 @@ func (s *Snapshot) listRaiseChanges(previousVersion uint32) (changes []Change) {
 	if previousVersion == s.GetFeatureVersion() {
 		return nil
 	}
-	var converted map[string]*Port
+	converted := map[string]*Port{}
 	if previousVersion < FeatureVersion4 && s.GetFeatureVersion() >= FeatureVersion4 {
 		converted = s.convertProviderPorts()
+	}
+	if previousVersion < FeatureVersion5 && s.GetFeatureVersion() >= FeatureVersion5 {
+		s.convertVirtualIPHolders(converted)
 	}
 	for _, kind := range ListKinds() {
 		if !kind.getDescriptor().hasVersionedEntries {

@@ -105,6 +105,9 @@ func (t *transaction) execute() *Error {
 	); err != nil {
 		return err
 	}
+	if err := t.copyVirtualTranslations(); err != nil {
+		return err
+	}
 	if err := t.checkLinkTenants(); err != nil {
 		return err
 	}

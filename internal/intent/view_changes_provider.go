@@ -46,13 +46,13 @@ func (m *viewMeter) measurePublicAddresses(network uint32) (views [2]hypervisorS
 
 // hasEqualFloatingOwners reports whether both forms of a port give its floating IPs the same entries. other may be nil.
 func (p *Port) hasEqualFloatingOwners(other *Port) bool {
-	return other != nil && p.Network == other.Network && p.Tenant == other.Tenant && slices.Equal(p.Translations, other.Translations)
+	return other != nil && p.Network == other.Network && p.Tenant == other.Tenant && slices.Equal(p.ListOwnTranslations(), other.ListOwnTranslations())
 }
 
 // addProviderEntries complements addPort.
 func (m *viewMeter) addProviderEntries(port, other *Port, side side) {
 	if m.GetFeatureVersion() >= FeatureVersion4 && !port.hasEqualFloatingOwners(other) {
-		for _, translation := range port.Translations {
+		for _, translation := range port.ListOwnTranslations() {
 			m.addEntries(GetFloatingOwnerKind(m.GetFeatureVersion()), translation.Network, side, 1)
 		}
 	}

@@ -263,7 +263,7 @@ func (c *derivation) addPort(port *intent.Port) {
 			c.addEntry(network, entry.Neighbor{IP: ip, MAC: port.MAC, Owner: owner, ForeignTenant: c.getForeignTenant(port), Role: getNeighborRole(port)}.Encode())
 		}
 	}
-	for _, translation := range port.Translations {
+	for _, translation := range port.ListOwnTranslations() {
 		c.addFloatingOwner(translation, port)
 	}
 	c.addExtendedEntries(port)

@@ -143,6 +143,7 @@ func (c *derivation) addLocalServiceEntries(local entry.PartitionID, port *inten
 	for _, translation := range port.Translations {
 		c.addEntry(local, entry.FloatingIP{
 			Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP, HasVersion4Flows: c.hasVersion4Flows(),
+			IsVirtual: port.IsVirtual(translation),
 		}.Encode())
 	}
 }

@@ -314,7 +314,7 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 
 func emitFloatingOwners(port *intent.Port, network uint32, isInPartition bool, emit func(entry.Entry)) {
 	for _, translation := range port.Translations {
-		if isInPartition && translation.Network == network {
+		if isInPartition && slices.Contains(port.IPs, translation.PortIP) && translation.Network == network {
 			emit(entry.Neighbor{IP: translation.IP, Owner: entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant), Role: entry.RoleFloating}.Encode())
 		}
 	}
@@ -337,7 +337,8 @@ func emitLocalServiceEntries(port *intent.Port, hasVersion4Flows bool, emit func
 		emit(entry.PortAddressPair{Slot: port.Slot, Prefix: pair.Prefix, MAC: cmp.Or(pair.MAC, port.MAC)}.Encode())
 	}
 	for _, translation := range port.Translations {
-		emit(entry.FloatingIP{Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP, HasVersion4Flows: hasVersion4Flows}.Encode())
+		emit(entry.FloatingIP{Network: translation.Network, IP: translation.IP, PortNetwork: port.Network, PortIP: translation.PortIP, HasVersion4Flows: hasVersion4Flows,
+			IsVirtual: !slices.Contains(port.IPs, translation.PortIP)}.Encode())
 	}
 }
 

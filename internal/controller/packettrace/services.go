@@ -12,8 +12,9 @@ import (
 
 const (
 	// externalMAC stands for a machine on a physical network.
-	externalMAC     entry.MAC = 0x0e45 << 32
-	virtualIPReason           = "The next hop is a virtual IP. It belongs to the port that has announced it last, which the intent does not say; trace to that port."
+	externalMAC             entry.MAC = 0x0e45 << 32
+	virtualFloatingIPReason           = "The floating IP stands for a virtual IP. It leads to the port that has announced that last, which the intent does not say."
+	virtualIPReason                   = "The next hop is a virtual IP. It belongs to the port that has announced it last, which the intent does not say; trace to that port."
 )
 
 // isVirtualIP reports whether the agents learn who has ip in network.
@@ -29,8 +30,8 @@ func isVirtualIP(snapshot *intent.Snapshot, network *intent.Network, ip entry.IP
 	})
 }
 
-// ListVirtualIPHolders returns the bound ports that may hold the private address of floating, if an unbound port reserves that as a virtual IP.
-func ListVirtualIPHolders(snapshot *intent.Snapshot, floating *intent.FloatingIP) []*intent.Port {
+// listVirtualIPHolders returns the bound ports that may hold the private address of floating, if an unbound port reserves that as a virtual IP.
+func listVirtualIPHolders(snapshot *intent.Snapshot, floating *intent.FloatingIP) []*intent.Port {
 	port, found := snapshot.FindResource(intent.KindPort, floating.Port).(*intent.Port)
 	if !found || port.Hypervisor != 0 {
 		return nil
@@ -53,7 +54,7 @@ func explainForeignNextHop(snapshot *intent.Snapshot, providerNetwork uint32, so
 	return ""
 }
 
-// explainInactiveFloatingIP returns why destination carries no traffic, if it is a floating IP in a provider network of source. Otherwise it returns "".
+// explainInactiveFloatingIP returns why destination carries no traffic, or virtualFloatingIPReason, if it is a floating IP in a provider network of source. Otherwise it returns "".
 func explainInactiveFloatingIP(snapshot *intent.Snapshot, source *intent.Port, destination entry.IP) string {
 	networks := []uint32{source.Network}
 	for _, translation := range source.Translations {
@@ -70,12 +71,14 @@ func explainInactiveFloatingIP(snapshot *intent.Snapshot, source *intent.Port, d
 		switch port, hasPort := snapshot.FindResource(intent.KindPort, floating.Port).(*intent.Port); {
 		case !hasPort:
 			return fmt.Sprintf("Floating IP %s has no port.", floating.ID)
-		case len(ListVirtualIPHolders(snapshot, floating)) > 0:
-			return fmt.Sprintf("Floating IP %s cannot follow the virtual IP of port %s.", floating.ID, port.ID)
-		case port.Hypervisor == 0:
+		case port.Hypervisor == 0 && len(listVirtualIPHolders(snapshot, floating)) == 0:
 			return fmt.Sprintf("Port %s of floating IP %s is not bound to a hypervisor.", port.ID, floating.ID)
 		case snapshot.GetRouterIDByNetwork(port.Network) == "":
 			return fmt.Sprintf("Floating IP %s needs a router on network %s of its port %s.", floating.ID, snapshot.GetID(intent.KindNetwork, port.Network), port.ID)
+		case port.Hypervisor == 0 && snapshot.GetFeatureVersion() < intent.FeatureVersion5:
+			return fmt.Sprintf("Floating IP %s needs feature version 5 to follow the virtual IP of port %s.", floating.ID, port.ID)
+		case port.Hypervisor == 0:
+			return virtualFloatingIPReason
 		}
 	}
 	return ""

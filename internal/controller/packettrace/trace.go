@@ -126,6 +126,9 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 	reason := explainInactiveFloatingIP(snapshot, source, packet.DestinationIP)
 	if reason != "" && (response.Verdict == "external" || last.Table == flow.TableResolved && response.Verdict == "dropped") {
 		response.Verdict, response.Reason = "dropped", reason
+		if reason == virtualFloatingIPReason {
+			response.Verdict = "unknown"
+		}
 	}
 	if response.Verdict == "external" {
 		nextHop := lastHop.nextHop

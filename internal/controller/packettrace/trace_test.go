@@ -144,7 +144,7 @@ func TestVerdictsAndErrors(t *testing.T) {
 		newRequest("far", "203.0.113.1", 80):                                    "unknown: The packet is for the physical network, but its next hop 100.64.0.1 is outside 100.64.1.0/24",
 		newRequest("translated", "100.64.1.99", 80):                             "external: ",
 		newRequest("translated", "203.0.113.1", 80):                             "its next hop 100.64.0.1 is outside 100.64.1.0/24, the CIDR of its source 100.64.1.10",
-		newRequest("direct", "198.51.100.15", 80):                               "dropped: Floating IP virtual cannot follow the virtual IP of port reservation",
+		newRequest("direct", "198.51.100.15", 80):                               "unknown: The floating IP stands for a virtual IP",
 		newRequest("absent", "db-1", 80):                                        "not_found",
 	} {
 		response, err := TracePacket(snapshot, request, computeView)

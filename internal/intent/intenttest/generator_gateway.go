@@ -1,6 +1,7 @@
 package intenttest
 
 import (
+	"cmp"
 	"slices"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -31,5 +32,19 @@ func (g *Generator) addGateway(router *holdfastv1.Router) {
 	}
 	if draws.drawChance(40) {
 		router.Routes = append(router.Routes, &holdfastv1.Route{Destination: drawElement(draws, "0.0.0.0/0", "203.0.113.0/24"), NextHop: draws.drawIP(network)})
+	}
+}
+
+// addFloatingPair often makes port a holder of the private address of a floating IP.
+func (g *Generator) addFloatingPair(port *holdfastv1.Port) {
+	draws := &Generator{random: g.subnetRandom}
+	if g.snapshot.GetFeatureVersion() < intent.FeatureVersion5 || len(port.AllowedAddressPairs) > 0 {
+		return
+	}
+	for _, floating := range g.listResources(intent.Filter{Kind: intent.KindFloatingIP}) {
+		reserver, _ := g.snapshot.Get(intent.KindPort, floating.GetFloatingIp().Port)
+		if other := reserver.GetPort(); other != nil && other.Network == port.Network && other.Id != port.Id && draws.drawChance(50) {
+			port.AllowedAddressPairs = []*holdfastv1.AddressPair{{Cidr: cmp.Or(floating.GetFloatingIp().PortIp, other.Ips[0]) + "/32"}}
+		}
 	}
 }

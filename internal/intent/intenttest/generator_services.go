@@ -79,6 +79,7 @@ func (g *Generator) addPortServices(port *holdfastv1.Port, network *holdfastv1.N
 		port.SecurityGroups, port.AllowedAddressPairs = nil, nil
 		return
 	}
+	g.addFloatingPair(port)
 	for chance := 15; g.drawChance(chance); chance = 30 {
 		port.AllowedAddressPairs = append(port.AllowedAddressPairs, &holdfastv1.AddressPair{
 			Cidr: drawElement(g, g.drawIP(network)+"/32", g.drawIP(network)+"/32", "10.0.1.0/29", "0.0.0.0/0"), Mac: drawElement(g, "", "", g.drawMAC()),

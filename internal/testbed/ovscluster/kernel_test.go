@@ -15,6 +15,7 @@ func TestKernelDatapath(t *testing.T) {
 		"Gateway":                             testGateway,
 		"GatewayMoves":                        testGatewayMovesWithItsConnections,
 		"GatewayFailsOver":                    testGatewayFailsOverWithoutControllers,
+		"FloatingIPFollowsAVirtualIP":         testFloatingIPFollowsAVirtualIP,
 		"VirtualIPs":                          testVirtualIPs,
 		"LiveMigration":                       testLiveMigration,
 		"MoveWithoutATarget":                  testConnectionsKeepTheirDirectionInAMoveWithoutATarget,

@@ -70,7 +70,7 @@ func (r *Responder) HandleWrite(changes []NeighborChange) error {
 	if !local.host.HasServices {
 		return nil
 	}
-	return errors.Join(r.forgetFormerSegments(local), r.announcePlacements(local, false), r.announceToGuests(local, r.selectChanges(local, changes)))
+	return errors.Join(r.forgetFormerSegments(local), r.announcePlacements(local, false), r.probeUnknownHolders(local), r.announceToGuests(local, r.selectChanges(local, changes)))
 }
 
 // selectChanges returns the addresses of which a local guest may have an outdated MAC, the certain ones first.
@@ -154,7 +154,7 @@ func (l *localView) scanPlacements(yield func(placement, *localPort) bool) {
 // announcePlacements announces the new placements, and with isTick repeats those that are due.
 func (r *Responder) announcePlacements(local *localView, isTick bool) (err error) {
 	placements, unconfirmed := make(map[placement]placementState, len(r.placements)), map[uint32]bool{}
-	for current, port := range local.scanPlacements {
+	for current, port := range r.scanHeldPlacements(local) {
 		state, isKnown := r.placements[current]
 		isNew := !isKnown || state.isMigrating && !port.isMigrating()
 		if isNew {

@@ -9,10 +9,11 @@ import (
 
 // This file has what the holder of a gateway needs of a Responder. Package gateway elects it, and sends all ARP from its address.
 
-// askForGateway asks destination for an address of a provider network without a sender IP (RFC 5227), because this
-// hypervisor may not hold any of its gateways there. It does nothing if it has none.
-func (r *Responder) askForGateway(local *localView, key flow.LearnedKey, destination entry.MAC) error {
-	if !slices.Contains(local.gatewayNetworks, key.Network) || !isUnicast(key.IP) {
+// askWithoutAddress asks destination for an address of a provider network without a sender IP (RFC 5227), because another
+// hypervisor may hold the local gateways there, and the floating IPs of virtual IPs. It does nothing if there are none.
+func (r *Responder) askWithoutAddress(local *localView, key flow.LearnedKey, destination entry.MAC) error {
+	hasFloatingIP := slices.ContainsFunc(local.floatingIPs, func(floating entry.FloatingIP) bool { return floating.Network == key.Network })
+	if !hasFloatingIP && !slices.Contains(local.gatewayNetworks, key.Network) || !isUnicast(key.IP) {
 		return nil
 	}
 	return r.sendToProvider(key.Network, encodeDirectedARPRequest(Neighbor{MAC: flow.GetGatewayHostMAC(local.host.TunnelIP)}, Neighbor{IP: key.IP}, destination))

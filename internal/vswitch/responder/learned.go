@@ -15,6 +15,8 @@ import (
 const (
 	// refreshAge is the time between two questions, and so bounds the effect of a lost announcement.
 	refreshAge = 30
+	// adoptedAge is that of a flow from an earlier agent.
+	adoptedAge = 2*refreshAge - 1
 	// maxAge applies to the holders that this agent asks itself.
 	maxAge = 20 * refreshAge
 	// repairInterval is the time between two comparisons with the switch's learned flows.
@@ -92,7 +94,7 @@ func (r *Responder) adoptLearned(rules []flow.Rule) {
 	for _, rule := range rules {
 		// Announcements may have been missed, so the next tick asks again, and no probe is answered from the flow.
 		if key, macs := flow.ParseLearned(rule); (len(macs) > 0 || key.IP == flow.VRRPGroup) && r.learned[key.Network][key] == nil {
-			r.getLearned(key.Network)[key] = &learnedFlow{macs: macs, age: 2*refreshAge - 1}
+			r.getLearned(key.Network)[key] = &learnedFlow{macs: macs, age: adoptedAge}
 		}
 	}
 }
@@ -198,12 +200,12 @@ func (r *Responder) askForHolder(local *localView, network *networkView, key flo
 	// A router may ignore a sender outside its subnet. The longest common prefix selects one in the same CIDR, if there is one.
 	var sender entry.FloatingIP
 	for _, floating := range local.floatingIPs {
-		if floating.Network == key.Network && (sender.IP == 0 || floating.IP^key.IP < sender.IP^key.IP) {
+		if floating.Network == key.Network && !floating.IsVirtual && (sender.IP == 0 || floating.IP^key.IP < sender.IP^key.IP) {
 			sender = floating
 		}
 	}
 	if sender.IP == 0 || !isUnicast(key.IP) {
-		return errors.Join(err, r.askForGateway(local, key, destination))
+		return errors.Join(err, r.askWithoutAddress(local, key, destination))
 	}
 	err = errors.Join(err, r.sendToProvider(key.Network, encodeDirectedARPRequest(getFloatingNeighbor(sender), Neighbor{IP: key.IP}, destination)))
 	if routes := r.readGuestRoutes(key.Network); routes.isNextHop(key.IP) && routes.findCIDR(key.IP) != routes.findCIDR(sender.IP) {

@@ -155,10 +155,10 @@ func replaceQuotedIP(quoted []byte, offset int, ip entry.IP) {
 	setChecksum(quoted[:4*int(quoted[0]&15)], ipChecksumOffset)
 }
 
-// findSlot returns 0 if no local port has ip in network.
+// findSlot returns 0 if no local port has ip in network, as its own or as a virtual IP.
 func (l *localView) findSlot(network uint32, ip entry.IP) uint16 {
 	for slot, port := range l.ports {
-		if port.network == network && slices.Contains(port.ips, ip) {
+		if port.network == network && (slices.Contains(port.ips, ip) || slices.Contains(port.pairs, entry.Prefix{IP: ip, Length: 32})) {
 			return slot
 		}
 	}

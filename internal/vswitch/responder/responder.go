@@ -83,6 +83,7 @@ func New(target Switch, readView vswitch.ViewReader, learned []flow.Rule) *Respo
 	r := &Responder{
 		target: target, cache: viewCache{reader: readView}, learned: map[uint32]map[flow.LearnedKey]*learnedFlow{},
 		queries: map[flow.LearnedKey]*query{}, arrivalAges: map[uint32]int{}, forgottenAges: map[flow.LearnedKey]int{},
+		placements: map[placement]placementState{},
 		hasArrived: map[entry.PortMigration]bool{}, ownAnswerTicks: map[flow.LearnedKey]int{}, isAnsweredByPortMAC: map[flow.LearnedKey]bool{},
 	}
 	r.cache.reset()
@@ -106,7 +107,7 @@ func (r *Responder) Tick() error {
 	if r.tickCount%repairInterval == 0 && r.mayNeedLearned(local) {
 		err = r.repairLearned()
 	}
-	return errors.Join(err, r.forgetFormerSegments(local), r.refreshLearned(local), r.probeOwnIPs(local), r.announcePlacements(local, true))
+	return errors.Join(err, r.forgetFormerSegments(local), r.refreshLearned(local), r.probeOwnIPs(local), r.probeUnknownHolders(local), r.announcePlacements(local, true))
 }
 
 // HandlePacket returns only errors of the switch. It ignores a malformed packet.

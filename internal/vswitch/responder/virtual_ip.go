@@ -72,9 +72,9 @@ func (r *Responder) learnFromPort(packet *Packet) error {
 	// The former holder's switch answers a physical network's requests until its agent knows better.
 	err = errors.Join(err, learnErr, r.sendToHosts(local, port.network, r.listDomainHosts(port.network), announcement), r.announceToGuests(local, []Neighbor{holder}))
 	if local.isProvider(port.network) {
-		err = errors.Join(err, r.sendToProvider(port.network, announcement))
+		return errors.Join(err, r.sendToProvider(port.network, announcement))
 	}
-	return err
+	return errors.Join(err, r.announceFloatingIP(local, port, holder.IP))
 }
 
 func (r *Responder) learnFromTunnel(packet *Packet) error {
