@@ -114,6 +114,10 @@ func (h *hypervisor) timeSinglePacket(ctx context.Context) (milliseconds float64
 func (h *hypervisor) measureLatency(ctx context.Context, _ int) error {
 	pause := func() { time.Sleep(300*time.Millisecond + rand.N(200*time.Millisecond)) }
 	samples, lostCount := map[string][]float64{}, 0
+	before, err := h.readCounters()
+	if err != nil {
+		return err
+	}
 	for range *trialCount {
 		for _, change := range h.listProbeChanges() {
 			pause()
@@ -133,7 +137,12 @@ func (h *hypervisor) measureLatency(ctx context.Context, _ int) error {
 			lostCount++
 		}
 	}
+	after, err := h.readCounters()
+	if err != nil {
+		return err
+	}
 	result := h.newResult("latency")
+	result["megaflow_modifications"] = after["megaflow_modifications_per_s"] - before["megaflow_modifications_per_s"]
 	result["single_packets_lost"] = lostCount
 	for name, values := range samples {
 		slices.Sort(values)
