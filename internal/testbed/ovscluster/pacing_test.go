@@ -194,6 +194,24 @@ func testLargeCache(t *testing.T) {
 		require.Equal(t, before, s.readCounter(t, "dpif_flow_put"))
 	})
 
+	t.Run("DepartureModifiesNoMegaflow", func(t *testing.T) {
+		receiver.keepSending(t, sender)
+		before := s.readCounter(t, "dpif_flow_put")
+		migrating := newPort(local.port.Network, local.ip, "hv-0", "server")
+		migrating.MigrationTarget = "hv-2"
+		for _, steps := range [][]*holdfastv1.Operation{
+			{intenttest.Put(migrating), withChange(local.port, "hv-2", "server"), intenttest.Put(local.port)},
+			{intenttest.Delete(intent.KindPort, near.port.Id), intenttest.Put(near.port)},
+		} {
+			for _, step := range steps {
+				apply(step)
+				s.waitForRevalidation(t)
+			}
+			require.True(t, sender.canReach(t, receiver, deliveryTimeout))
+			require.Equal(t, before, s.readCounter(t, "dpif_flow_put"))
+		}
+	})
+
 	t.Run("RevokedStreamEnds", func(t *testing.T) {
 		apply(intenttest.Delete(intent.KindSecurityRule, "server-0"))
 		s.waitForRevalidation(t)

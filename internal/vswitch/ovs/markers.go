@@ -17,14 +17,22 @@ const markerBitCount = 4
 
 // firstMarkerBits gives each table other bits, because a megaflow has those of all the flows that it passes.
 var firstMarkerBits = map[flow.Table]uint8{
-	flow.TableRemoteSwitch: 0, flow.TableLocalSwitch: markerBitCount, flow.TableNeighbors: 2 * markerBitCount,
+	flow.TableRemoteSwitch: 0, flow.TableLocalSwitch: markerBitCount, flow.TableNeighbors: 2 * markerBitCount, flow.TableReplace: 3 * markerBitCount,
 }
 
-// missMarkerBit is that of the miss flows, so that the megaflows of revoked traffic are deleted too.
-const missMarkerBit = 31
+// The miss flows have missMarkerBit, and the flows without actions in dropTables get dropMarkerBit.
+// The megaflows of traffic that loses its rule, its peer or its local port are therefore deleted too.
+const missMarkerBit, dropMarkerBit = 31, 30
 
-// addMarkers returns the puts of change as they are sent, and records their markers. The caller holds mutex.
-func (s *Switch) addMarkers(change *tableChange) []openflow.Flow {
+var dropTables = []flow.Table{flow.TableClassify, flow.TablePortSecurity, flow.TablePortContext, flow.TableZone, flow.TableLocalSwitch, flow.TableOutput, flow.TableOutputMark}
+
+func hasTable(flows []openflow.Flow, table flow.Table) bool {
+	return slices.ContainsFunc(flows, func(written openflow.Flow) bool { return flow.Table(written.Table) == table })
+}
+
+// addMarkers returns the puts of change as they are sent, and the installed flows that it
+// redirects packets to, with their markers. It records those. The caller holds mutex.
+func (s *Switch) addMarkers(change *tableChange) ([]openflow.Flow, error) {
 	l := s.link
 	for _, deleted := range change.deletes {
 		if len(l.markers) > 0 {
@@ -32,27 +40,65 @@ func (s *Switch) addMarkers(change *tableChange) []openflow.Flow {
 		}
 	}
 	if !s.hasDefectiveDatapath.Load() || s.GetRevalidationCost() == 0 || change.isWholeTable {
-		return change.puts
+		return change.puts, nil
 	}
 	// The start and the end of a live migration move a port's packets between the flows of two tables.
-	isLocalSwitching := func(written openflow.Flow) bool { return flow.Table(written.Table) == flow.TableLocalSwitch }
-	marksAdditions := slices.ContainsFunc(change.puts, isLocalSwitching) || slices.ContainsFunc(change.deletes, isLocalSwitching)
+	marksAdditions := hasTable(change.puts, flow.TableLocalSwitch) || hasTable(change.deletes, flow.TableLocalSwitch)
 	puts := slices.Clone(change.puts)
 	for index, put := range puts {
-		firstBit, isRedirecting := firstMarkerBits[flow.Table(put.Table)]
-		if !isRedirecting {
+		table := flow.Table(put.Table)
+		if _, isRedirecting := firstMarkerBits[table]; !isRedirecting {
 			continue
 		}
-		id, bit := put.ComputeID(), firstBit
-		if _, isInstalled := l.installed[id]; !isInstalled && (!marksAdditions || flow.Table(put.Table) == flow.TableNeighbors) {
-			continue
-		}
-		if previous, found := l.markers[id]; found {
-			bit += (previous + 1) % markerBitCount
-		}
-		if marked, isMarked := put.AddMarker(bit); isMarked {
-			puts[index], l.markers[id] = marked, bit
+		if _, isInstalled := l.installed[put.ComputeID()]; isInstalled || marksAdditions && table != flow.TableNeighbors {
+			puts[index] = l.addNextMarker(put)
 		}
 	}
-	return puts
+	successors, err := l.markSuccessors(change)
+	return append(puts, successors...), err
+}
+
+func (l *link) addNextMarker(put openflow.Flow) openflow.Flow {
+	id, bit := put.ComputeID(), firstMarkerBits[flow.Table(put.Table)]
+	if previous, found := l.markers[id]; found {
+		bit += (previous + 1) % markerBitCount
+	}
+	marked, isMarked := put.AddMarker(bit)
+	if isMarked {
+		l.markers[id] = bit
+	}
+	return marked
+}
+
+// markSuccessors returns the static flows that packets may reach because of change, if they need a new marker.
+func (l *link) markSuccessors(change *tableChange) (marked []openflow.Flow, err error) {
+	isWritten := map[openflow.FlowID]bool{}
+	for _, written := range slices.Concat(change.deletes, change.puts) {
+		if table := flow.Table(written.Table); table == flow.TableReplace || slices.Contains(dropTables, table) {
+			isWritten[written.ComputeID()] = true
+		}
+	}
+	tables := slices.DeleteFunc(slices.Clone(dropTables), func(table flow.Table) bool { return !hasTable(change.deletes, table) })
+	// The connections of an address whose owner changes continue in flow.TableReplace.
+	if hasTable(change.deletes, flow.TableNeighbors) || hasTable(change.puts, flow.TableNeighbors) {
+		tables = append(tables, flow.TableReplace)
+	}
+	for _, table := range tables {
+		dumped, err := l.DumpTable(uint8(table))
+		if err != nil {
+			return nil, err
+		}
+		for _, current := range dumped {
+			unmarked, _, wasMarked := current.RemoveMarker()
+			switch {
+			case !hasOwnCookie(current) || isWritten[current.ComputeID()]:
+			case table == flow.TableReplace:
+				marked = append(marked, l.addNextMarker(unmarked))
+			case len(current.Instructions) == 0 && !wasMarked && current.Priority <= flow.MissPriority:
+				drop, _ := current.AddMarker(dropMarkerBit)
+				marked = append(marked, drop)
+			}
+		}
+	}
+	return marked, nil
 }

@@ -191,7 +191,11 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 	if err != nil {
 		return err
 	}
-	if err := s.link.StageBundle(change.listDeleteRequests(), append(slices.Clip(s.addMarkers(change)), missFlows...)); err != nil {
+	puts, err := s.addMarkers(change)
+	if err != nil {
+		return err
+	}
+	if err := s.link.StageBundle(change.listDeleteRequests(), append(slices.Clip(puts), missFlows...)); err != nil {
 		return err
 	}
 	if !s.link.isPartlyKnown {

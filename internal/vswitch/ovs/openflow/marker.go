@@ -22,11 +22,11 @@ func (f Flow) getActions() []byte {
 	return f.Instructions[instructionHeaderLength:]
 }
 
-// AddMarker returns f with a marker before its actions. A flow without actions, with a meter or with a conjunction cannot have one.
+// AddMarker returns f with a marker before its actions. A flow with a meter or with a conjunction cannot have one.
 func (f Flow) AddMarker(bit uint8) (marked Flow, isMarked bool) {
 	const subtypeOffset, subtypeConjunction = 8, 34
 	actions := f.getActions()
-	if actions == nil || len(actions) > subtypeOffset && wire.Uint32(actions[4:]) == experimenterNicira && wire.Uint16(actions[subtypeOffset:]) == subtypeConjunction {
+	if actions == nil && len(f.Instructions) > 0 || len(actions) > subtypeOffset && wire.Uint32(actions[4:]) == experimenterNicira && wire.Uint16(actions[subtypeOffset:]) == subtypeConjunction {
 		return f, false
 	}
 	f.Instructions = newApplyActions(newMarker(bit), actions)
@@ -37,9 +37,12 @@ func (f Flow) AddMarker(bit uint8) (marked Flow, isMarked bool) {
 func (f Flow) RemoveMarker() (unmarked Flow, bit uint8, wasMarked bool) {
 	const packetMarkOffset, packetMarkField = 18, 0x42
 	actions := f.getActions()
-	if len(actions) <= niciraActionLength || actions[packetMarkOffset] != packetMarkField || !bytes.HasPrefix(actions, newMarker(actions[markerBitOffset])) {
+	if len(actions) < niciraActionLength || actions[packetMarkOffset] != packetMarkField || !bytes.HasPrefix(actions, newMarker(actions[markerBitOffset])) {
 		return f, 0, false
 	}
-	f.Instructions = newApplyActions(actions[niciraActionLength:])
+	f.Instructions = nil
+	if len(actions) > niciraActionLength {
+		f.Instructions = newApplyActions(actions[niciraActionLength:])
+	}
 	return f, actions[markerBitOffset], true
 }

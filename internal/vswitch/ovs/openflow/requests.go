@@ -237,7 +237,16 @@ func (c *Connection) CountFlows() (uint64, error) {
 
 // DumpFlows returns the flows whose cookie equals cookie in the bits of cookieMask.
 func (c *Connection) DumpFlows(cookie, cookieMask uint64) ([]Flow, error) {
-	replies, err := c.call(typeMultipartRequest, newFlowQuery(multipartFlow, cookie, cookieMask))
+	return c.dumpFlows(newFlowQuery(multipartFlow, cookie, cookieMask))
+}
+
+// DumpTable returns the flows of one table.
+func (c *Connection) DumpTable(table uint8) ([]Flow, error) {
+	return c.dumpFlows(newFilteredQuery(multipartFlow, Flow{Table: table}, 0))
+}
+
+func (c *Connection) dumpFlows(query []byte) ([]Flow, error) {
+	replies, err := c.call(typeMultipartRequest, query)
 	if err != nil {
 		return nil, err
 	}
