@@ -14,6 +14,7 @@ ML2_EXTENSIONS = frozenset(
         "net-mtu-writable",
         "port-security",
         "provider",
+        "rbac-security-groups",
         "security-group",
         # Neutron 21 cannot create any rule without these. The translation rejects a rule that uses them.
         "address-group",
@@ -30,6 +31,7 @@ ML2_EXTENSIONS = frozenset(
         "quota-check-limit",
         "quotas",
         "security-groups-normalized-cidr",
+        "security-groups-shared-filtering",
         "subnet-service-types",
         "subnet_allocation",
         "subnet_onboard",
@@ -48,7 +50,6 @@ UNSUPPORTED_SERVICE_PLUGINS = frozenset(
         "ndp_proxy",
         "ovn-router",
         "port_forwarding",
-        "qos",
         "router",
         "segments",
         "trunk",

@@ -31,8 +31,10 @@ from holdfast_neutron.kinds import (
 
 # A subnet is part of its network's resource.
 SUBNET = "subnet"
+# These stand for the ports that have a QoS policy, and for those of a network.
+QOS_POLICY, NETWORK_PORTS = "qos_policy", "network_ports"
 # A change of one of these columns alters no intent.
-IGNORED_COLUMNS = frozenset({"name", "in_use", "device_id", "last_known_router_id"})
+IGNORED_COLUMNS = frozenset({"name", "in_use", "last_known_router_id"})
 SESSION_INFO_KEY = "holdfast_changes"
 
 
@@ -60,6 +62,9 @@ SOURCES = {
     reader.port_security: Source(PORT, "port_id", access_owner=(PORT, "port_id")),
     reader.memberships: Source(PORT, "port_id", access_owner=(PORT, "port_id")),
     reader.bindings: Source(PORT, "port_id", is_validated=False),
+    reader.port_policies: Source(PORT, "port_id", is_validated=False),
+    reader.network_policies: Source(NETWORK_PORTS, "network_id", is_validated=False),
+    reader.bandwidth_rules: Source(QOS_POLICY, "qos_policy_id", is_validated=False),
     reader.groups: Source(SECURITY_GROUP, "id"),
     reader.rules: Source(SECURITY_RULE, "id", access_owner=(SECURITY_GROUP, "security_group_id")),
     reader.routers: Source(ROUTER, "id"),
@@ -148,7 +153,15 @@ def submit_changes(session: Session) -> None:
     to_validate = resolve_keys(connection, changes.to_validate, changes.created)
     validation.validate_resources(connection, to_validate, changes.created)
     changed = resolve_keys(connection, changes.changed, changes.created)
-    changed |= create_keys(PORT, reader.fetch_ids(connection, reader.PORTS_OF_NETWORKS, changes.toggled_network_ids))
+    changed_ids, validated_ids = group_ids(changes.changed), group_ids(to_validate)
+    network_ids = changes.toggled_network_ids | changed_ids[NETWORK_PORTS]
+    changed |= create_keys(PORT, reader.fetch_ids(connection, reader.PORTS_OF_NETWORKS, network_ids))
+    changed |= create_keys(PORT, reader.fetch_ids(connection, reader.PORTS_OF_POLICIES, changed_ids[QOS_POLICY]))
+    # A group becomes shared with its first use by another project.
+    changed |= create_keys(SECURITY_GROUP, reader.fetch_ids(connection, reader.FOREIGN_GROUPS_OF_PORTS, validated_ids[PORT]))
+    changed |= create_keys(
+        SECURITY_GROUP, reader.fetch_ids(connection, reader.FOREIGN_GROUPS_OF_RULES, validated_ids[SECURITY_RULE])
+    )
     changed |= create_keys(ROUTER, reader.fetch_ids(connection, reader.ROUTERS_OF_NETWORKS, changes.toggled_network_ids))
     change_queue.add_keys(connection, change_queue.INTENT, changed)
     change_queue.add_keys(connection, change_queue.STATUS, changes.status_changed - changed)

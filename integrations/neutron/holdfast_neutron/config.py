@@ -7,6 +7,7 @@ from oslo_config import cfg, types
 from holdfast_neutron.client import Client
 
 GROUP = "holdfast"
+DEFAULT_METADATA_ADDRESS = "169.254.169.254"
 OPTIONS = [
     cfg.ListOpt(
         "endpoints",
@@ -19,6 +20,10 @@ OPTIONS = [
     cfg.StrOpt("key_file", required=True, help="PEM file with the private key of certificate_file."),
     cfg.StrOpt("integration_bridge", default="br-int", help="The --bridge of the agents, to which Nova attaches interfaces."),
     cfg.StrOpt("datapath_type", default="system", choices=["system", "netdev"], help="The --datapath-type of the agents."),
+    cfg.BoolOpt(
+        "metadata", default=False, help="Serve instance metadata in every network. Each agent then needs --metadata-url."
+    ),
+    cfg.IPOpt("metadata_address", version=4, help="The address at which guests reach that service, instead of 169.254.169.254."),
     cfg.IntOpt("comparison_interval", default=3600, min=1, help="Seconds between full comparisons of Neutron and Holdfast."),
 ]
 
@@ -29,6 +34,12 @@ def list_options() -> list[tuple[str, list[Any]]]:
 
 def register_options() -> None:
     cfg.CONF.register_opts(OPTIONS, GROUP)
+
+
+def get_metadata_address() -> str | None:
+    """Returns None without the service."""
+    options = cfg.CONF[GROUP]
+    return (options.metadata_address or DEFAULT_METADATA_ADDRESS) if options.metadata else None
 
 
 def create_client() -> Client:

@@ -4,7 +4,7 @@ from typing import Any, NamedTuple
 
 from holdfast_neutron.client import JSON
 from holdfast_neutron.errors import UnsupportedError
-from holdfast_neutron.kinds import KINDS, Key
+from holdfast_neutron.kinds import KINDS, SECURITY_GROUP, Key
 
 OWNER_LABEL = "neutron"
 # For these, 0 differs from an omitted field.
@@ -64,6 +64,9 @@ def find_difference(key: Key, record: Any | None, resource: JSON | None, owner_l
     precondition = {"expected_version": resource["version"]}
     if desired is None:
         return Difference(key, "absent from Neutron", {"delete": key._asdict(), **precondition})
+    if key.kind == SECURITY_GROUP and actual.get("shared"):
+        # Nothing queues a group when another project's last use of it ends, and the change would rewrite all its ports.
+        desired["shared"] = True
     normal_desired, normal_actual = normalize_fields(desired), normalize_fields(actual)
     if normal_desired == normal_actual:
         return None

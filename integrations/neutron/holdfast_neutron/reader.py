@@ -6,6 +6,7 @@ records that exist, by ID.
 """
 
 import json
+from collections import defaultdict
 from collections.abc import Collection
 from typing import Any
 
@@ -14,7 +15,7 @@ from neutron.db.migration.models import head
 from neutron_lib import constants
 from sqlalchemy.engine import Connection
 
-from holdfast_neutron import records
+from holdfast_neutron import config, records
 from holdfast_neutron.tables import hypervisors
 
 TABLES = head.get_metadata().tables
@@ -25,6 +26,8 @@ bindings, port_security = TABLES["ml2_port_bindings"], TABLES["portsecuritybindi
 groups, rules, memberships = TABLES["securitygroups"], TABLES["securitygrouprules"], TABLES["securitygroupportbindings"]
 routers, router_ports, router_routes = TABLES["routers"], TABLES["routerports"], TABLES["routerroutes"]
 floating_ips = TABLES["floatingips"]
+port_policies, network_policies = TABLES["qos_port_policy_bindings"], TABLES["qos_network_policy_bindings"]
+bandwidth_rules = TABLES["qos_bandwidth_limit_rules"]
 
 IDS = sa.bindparam("ids", expanding=True)
 IS_INTERFACE = ports.c.device_owner == constants.DEVICE_OWNER_ROUTER_INTF
@@ -61,6 +64,8 @@ HOST_ROUTE_ROWS = select_columns(subnet_routes, "subnet_id destination nexthop")
 
 def load_networks(connection: Connection, ids: Collection[str]) -> dict[str, records.Network]:
     result = {row[0]: records.Network(*row) for row in fetch_rows(connection, NETWORK_ROWS, ids)}
+    for network in result.values():
+        network.metadata_address = config.get_metadata_address()
     for network_id, *values in fetch_rows(connection, SEGMENT_ROWS, result):
         result[network_id].segments.append(records.Segment(*values))
     subnets_by_id = {}
@@ -80,16 +85,20 @@ PORT_ROWS = (
         IS_ENABLED,
         # Without the extension driver port_security, no port has a row.
         sa.func.coalesce(port_security.c.port_security_enabled, True),
+        *(ports.c.project_id, ports.c.device_id, port_policies.c.policy_id, network_policies.c.policy_id),
     )
-    .select_from(PORTS_WITH_NETWORKS.outerjoin(port_security, port_security.c.port_id == ports.c.id))
+    .select_from(
+        PORTS_WITH_NETWORKS.outerjoin(port_security, port_security.c.port_id == ports.c.id)
+        .outerjoin(port_policies, port_policies.c.port_id == ports.c.id)
+        .outerjoin(network_policies, network_policies.c.network_id == ports.c.network_id)
+    )
     .where(ports.c.id.in_(IDS))
 )
 ALLOCATION_ROWS = select_columns(allocations, "port_id ip_address").where(allocations.c.port_id.in_(IDS))
 PAIR_ROWS = select_columns(pairs, "port_id ip_address mac_address").where(pairs.c.port_id.in_(IDS))
-MEMBERSHIP_ROWS = (
-    select_columns(memberships, "port_id security_group_id", groups.c.project_id)
-    .select_from(memberships.join(groups))
-    .where(memberships.c.port_id.in_(IDS))
+MEMBERSHIP_ROWS = select_columns(memberships, "port_id security_group_id").where(memberships.c.port_id.in_(IDS))
+BANDWIDTH_ROWS = select_columns(bandwidth_rules, "qos_policy_id direction max_kbps max_burst_kbps").where(
+    bandwidth_rules.c.qos_policy_id.in_(IDS)
 )
 BINDING_ROWS = select_columns(bindings, "port_id host vnic_type vif_type profile").where(
     bindings.c.port_id.in_(IDS), bindings.c.status == constants.ACTIVE, bindings.c.host != ""
@@ -98,13 +107,23 @@ REGISTERED_HOSTS = sa.select(hypervisors.c.id).where(hypervisors.c.id.in_(IDS))
 
 
 def load_ports(connection: Connection, ids: Collection[str]) -> dict[str, records.Port]:
-    result = {row[0]: records.Port(*row) for row in fetch_rows(connection, PORT_ROWS, ids)}
+    result, ports_by_policy = {}, defaultdict(list)
+    for *values, project_id, device_id, port_policy_id, network_policy_id in fetch_rows(connection, PORT_ROWS, ids):
+        port = result[values[0]] = records.Port(*values)
+        port.project_id, port.device_id = project_id, device_id
+        # Neutron applies a network's policy only to the ports of guests.
+        is_guest = not port.device_owner.startswith(constants.DEVICE_OWNER_NETWORK_PREFIX)
+        if policy_id := port_policy_id or (is_guest and network_policy_id):
+            ports_by_policy[policy_id].append(port)
+    for policy_id, *values in fetch_rows(connection, BANDWIDTH_ROWS, ports_by_policy):
+        for port in ports_by_policy[policy_id]:
+            port.bandwidth_limits.append(records.BandwidthLimit(*values))
     for port_id, ip_address in fetch_rows(connection, ALLOCATION_ROWS, result):
         result[port_id].ip_addresses.append(ip_address)
     for port_id, *values in fetch_rows(connection, PAIR_ROWS, result):
         result[port_id].address_pairs.append(records.AddressPair(*values))
-    for port_id, group_id, project_id in fetch_rows(connection, MEMBERSHIP_ROWS, result):
-        result[port_id].group_projects[group_id] = project_id
+    for port_id, group_id in fetch_rows(connection, MEMBERSHIP_ROWS, result):
+        result[port_id].security_group_ids.append(group_id)
     for port_id, binding in load_bindings(connection, result).items():
         result[port_id].binding = binding
     return result
@@ -124,21 +143,32 @@ def load_bindings(connection: Connection, ids: Collection[str], *, for_update: b
 
 
 GROUP_ROWS = select_columns(groups, "id project_id stateful").where(groups.c.id.in_(IDS))
+# A port without a project belongs to that of its network.
+PORT_PROJECT = sa.func.coalesce(sa.func.nullif(ports.c.project_id, ""), networks.c.project_id)
+MEMBERS = memberships.join(PORTS_WITH_NETWORKS, ports.c.id == memberships.c.port_id)
+RULES_WITH_GROUPS = rules.join(groups, groups.c.id == rules.c.security_group_id)
+GROUP_USER_ROWS = sa.union(
+    sa.select(memberships.c.security_group_id, PORT_PROJECT).select_from(MEMBERS).where(memberships.c.security_group_id.in_(IDS)),
+    sa.select(rules.c.remote_group_id, groups.c.project_id)
+    .select_from(RULES_WITH_GROUPS)
+    .where(rules.c.remote_group_id.in_(IDS)),
+)
 
 
 def load_security_groups(connection: Connection, ids: Collection[str]) -> dict[str, records.SecurityGroup]:
-    return {row[0]: records.SecurityGroup(*row) for row in fetch_rows(connection, GROUP_ROWS, ids)}
+    result = {row[0]: records.SecurityGroup(*row) for row in fetch_rows(connection, GROUP_ROWS, ids)}
+    for group_id, project_id in fetch_rows(connection, GROUP_USER_ROWS, result):
+        result[group_id].user_project_ids.add(project_id)
+    return result
 
 
-remote_groups = groups.alias()
 RULE_ROWS = (
     sa.select(
         *(rules.c.id, rules.c.security_group_id, groups.c.project_id, rules.c.direction, rules.c.ethertype, rules.c.protocol),
         *(rules.c.port_range_min, rules.c.port_range_max, rules.c.remote_ip_prefix, rules.c.remote_group_id),
-        *(remote_groups.c.project_id, rules.c.remote_address_group_id),
+        rules.c.remote_address_group_id,
     )
-    .join_from(rules, groups, groups.c.id == rules.c.security_group_id)
-    .outerjoin(remote_groups, remote_groups.c.id == rules.c.remote_group_id)
+    .select_from(RULES_WITH_GROUPS)
     .where(rules.c.id.in_(IDS))
 )
 
@@ -200,3 +230,19 @@ ROUTERS_OF_NETWORKS = (
 )
 FLOATING_IPS_OF_PORTS = sa.select(floating_ips.c.id).where(floating_ips.c.fixed_port_id.in_(IDS))
 FLOATING_IPS_OF_ROUTERS = sa.select(floating_ips.c.id).where(floating_ips.c.router_id.in_(IDS))
+PORTS_OF_POLICIES = sa.union(
+    sa.select(port_policies.c.port_id).where(port_policies.c.policy_id.in_(IDS)),
+    sa.select(ports.c.id).where(ports.c.network_id == network_policies.c.network_id, network_policies.c.policy_id.in_(IDS)),
+)
+# The groups of other projects that ports, or rules, name.
+used_groups = groups.alias()
+FOREIGN_GROUPS_OF_PORTS = (
+    sa.select(used_groups.c.id)
+    .select_from(MEMBERS.join(used_groups, used_groups.c.id == memberships.c.security_group_id))
+    .where(ports.c.id.in_(IDS), used_groups.c.project_id.is_distinct_from(PORT_PROJECT))
+)
+FOREIGN_GROUPS_OF_RULES = (
+    sa.select(used_groups.c.id)
+    .select_from(RULES_WITH_GROUPS.join(used_groups, used_groups.c.id == rules.c.remote_group_id))
+    .where(rules.c.id.in_(IDS), used_groups.c.project_id.is_distinct_from(groups.c.project_id))
+)

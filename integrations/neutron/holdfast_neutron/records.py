@@ -18,6 +18,13 @@ class Segment(NamedTuple):
     segmentation_id: int | None = None
 
 
+class BandwidthLimit(NamedTuple):
+    direction: str
+    max_kbps: int | None
+    # Despite its name, Neutron's max_burst_kbps is an amount of kilobits.
+    max_burst_kbit: int | None
+
+
 class AddressPair(NamedTuple):
     ip_address: str
     mac_address: str
@@ -42,6 +49,8 @@ class Network:
     is_external: bool
     segments: list[Segment] = field(default_factory=list)
     subnets: list[Subnet] = field(default_factory=list)
+    # From the configuration. None means that there is no metadata service.
+    metadata_address: str | None = None
 
     @property
     def is_provider(self) -> bool:
@@ -75,8 +84,11 @@ class Port:
     binding: Binding = field(default_factory=Binding)
     ip_addresses: list[str] = field(default_factory=list)
     address_pairs: list[AddressPair] = field(default_factory=list)
-    # The project of each security group, by the group's ID.
-    group_projects: dict[str, str | None] = field(default_factory=dict)
+    security_group_ids: list[str] = field(default_factory=list)
+    project_id: str | None = None
+    device_id: str = ""
+    # The rules of the port's QoS policy, or else of its network's.
+    bandwidth_limits: list[BandwidthLimit] = field(default_factory=list)
 
 
 @dataclass(slots=True)
@@ -84,6 +96,8 @@ class SecurityGroup:
     id: str
     project_id: str | None
     stateful: bool
+    # The projects of its ports, and of the groups whose rules name it.
+    user_project_ids: set[str | None] = field(default_factory=set)
 
 
 @dataclass(slots=True)
@@ -98,7 +112,6 @@ class SecurityRule:
     port_range_max: int | None = None
     remote_ip_prefix: str | None = None
     remote_group_id: str | None = None
-    remote_project_id: str | None = None
     remote_address_group_id: str | None = None
 
 

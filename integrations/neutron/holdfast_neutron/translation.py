@@ -6,6 +6,7 @@ intent afterwards, so supporting a feature means replacing its `raise` by its fi
 """
 
 import ipaddress
+import re
 from collections.abc import Iterable, Sized
 
 from neutron_lib import constants
@@ -22,6 +23,11 @@ MAX_CIDRS = MAX_PORT_IPS = MAX_ADDRESS_PAIRS = 256
 MAX_PORT_GROUPS = 32
 MAX_DNS_SERVERS = 8
 MAX_HOST_ROUTES = 24
+MAX_ROUTE_BYTES = 360
+MAX_KBPS, MAX_BURST_KBIT = 1_000_000_000, 4_000_000
+# As the nexthop of a host route, this puts its destination on the link.
+ON_LINK = "0.0.0.0"
+INSTANCE_ID_PATTERN = re.compile(r"[!-~]{1,255}")
 RESERVED_PREFIXES = [ipaddress.IPv4Network(prefix) for prefix in ("0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/4", "255.255.255.255")]
 PROTOCOL_NAMES = {0: "any", 1: "icmp", 6: "tcp", 17: "udp", 132: "sctp"}
 # These ports stand for an address of a router or floating IP.
@@ -75,8 +81,12 @@ def translate_network(network: records.Network) -> JSON:
         raise UnsupportedError(f"an MTU outside {MIN_MTU} to {MAX_MTU}", f"mtu is {network.mtu}")
     check_count("subnets in a network", network.subnets, MAX_CIDRS)
     prefixes = sorted(parse_unicast_prefix("cidr", subnet.cidr) for subnet in network.subnets)
-    # Neutron's policy decides which projects may create ports, and lets an administrator do so in any network.
+    # Neutron's policy decides who creates ports, pairs and router interfaces. An administrator may do so in any network.
     fields: JSON = {"tenant": get_tenant(network.project_id), "cidrs": [str(prefix) for prefix in prefixes], "shared": True}
+    fields["trusted_tenants"] = ["*"]
+    # The service's address must be outside the subnets.
+    if network.metadata_address and not any(ipaddress.ip_address(network.metadata_address) in prefix for prefix in prefixes):
+        fields |= {"metadata": True, "metadata_address": network.metadata_address}
     if provider := translate_segments(network.segments):
         fields["provider"] = provider
     subnets = [translate_subnet(network, subnet, prefixes) for subnet in network.subnets]
@@ -110,16 +120,35 @@ def translate_dhcp_options(subnet: records.Subnet, prefixes: list[ipaddress.IPv4
     check_count("host_routes", subnet.host_routes, MAX_HOST_ROUTES)
     next_hops = [
         ("gateway_ip", subnet.gateway_ip),
-        *(("a nexthop of host_routes", route.next_hop) for route in subnet.host_routes),
+        *(("a nexthop of host_routes", route.next_hop) for route in subnet.host_routes if route.next_hop != ON_LINK),
     ]
     for field_name, next_hop in next_hops:
-        if next_hop and not is_host_address(next_hop, prefixes):
-            raise UnsupportedError("next hops that are no host address of the network's subnets", f"{field_name} is {next_hop}")
+        if next_hop and not is_host_address(next_hop, [find_link_prefix(field_name, next_hop, prefixes)]):
+            raise UnsupportedError("next hops that are a subnet's network or broadcast address", f"{field_name} is {next_hop}")
     routes = translate_routes("host_routes", subnet.host_routes)
     # A host route for 0.0.0.0/0 replaces the gateway.
     gateway = next((route["next_hop"] for route in routes if route["destination"] == DEFAULT_PREFIX), subnet.gateway_ip or "")
+    if gateway == ON_LINK:
+        raise UnsupportedError("a default route on the link", f"the nexthop for {DEFAULT_PREFIX} is {ON_LINK}")
     routes = [route for route in routes if route["destination"] != DEFAULT_PREFIX]
+    check_route_bytes([*routes, {"destination": DEFAULT_PREFIX, "next_hop": gateway}] if gateway else routes, prefixes)
     return {"gateway": gateway, "dns_servers": dns_servers, "routes": routes}
+
+
+def find_link_prefix(field_name: str, next_hop: str, prefixes: list[ipaddress.IPv4Network]) -> ipaddress.IPv4Network:
+    """Returns the subnet that has next_hop, or else its own /32."""
+    host = parse_unicast_prefix(field_name, next_hop)
+    return next((prefix for prefix in prefixes if host.subnet_of(prefix)), host)
+
+
+def check_route_bytes(routes: list[JSON], prefixes: list[ipaddress.IPv4Network]) -> None:
+    """A DHCP reply also has a route of 9 bytes to each link prefix with a next hop, and two to the agent's services."""
+    links = {find_link_prefix("nexthop", route["next_hop"], prefixes) for route in routes if route["next_hop"] != ON_LINK}
+    lengths = (ipaddress.IPv4Network(route["destination"]).prefixlen for route in routes)
+    if (byte_count := 9 * (2 + len(links)) + sum(5 + (length + 7) // 8 for length in lengths)) > MAX_ROUTE_BYTES:
+        raise UnsupportedError(
+            f"host_routes that take more than {MAX_ROUTE_BYTES} bytes of a DHCP reply", f"they take {byte_count}"
+        )
 
 
 def is_host_address(text: str, prefixes: Iterable[ipaddress.IPv4Network]) -> bool:
@@ -139,28 +168,33 @@ def translate_port(port: records.Port) -> JSON | None:
         "mac": parse_mac("mac_address", port.mac_address),
         "ips": sorted(port.ip_addresses),
     }
-    return fields | translate_port_security(port) | translate_binding(port)
+    # Nova gives an instance's metadata only to a port of its project, so a device_id discloses nothing of another.
+    if port.project_id and port.project_id != port.network_project_id:
+        fields["tenant"] = port.project_id
+    if INSTANCE_ID_PATTERN.fullmatch(port.device_id) and port.project_id:
+        fields["instance_id"] = port.device_id
+    if not port.is_enabled:
+        fields["disabled"] = True
+    return fields | translate_bandwidth(port.bandwidth_limits) | translate_port_security(port) | translate_binding(port)
+
+
+def translate_bandwidth(limits: list[records.BandwidthLimit]) -> JSON:
+    """A rate of 0 is no limit. Both directions get the larger burst."""
+    bandwidth = {f"{limit.direction}_kbps": min(limit.max_kbps, MAX_KBPS) for limit in limits if limit.max_kbps}
+    if not bandwidth:
+        return {}
+    burst_kbit = max(limit.max_burst_kbit or 0 for limit in limits if limit.max_kbps)
+    return {"bandwidth": bandwidth | {"burst_kbit": min(burst_kbit, MAX_BURST_KBIT)}}
 
 
 def translate_port_security(port: records.Port) -> JSON:
     if not port.port_security_enabled:
         return {"port_security_disabled": True}
-    check_count("security_groups on a port", port.group_projects, MAX_PORT_GROUPS)
+    check_count("security_groups on a port", port.security_group_ids, MAX_PORT_GROUPS)
     check_count("allowed_address_pairs", port.address_pairs, MAX_ADDRESS_PAIRS)
-    fields: JSON = {"security_groups": sorted(port.group_projects)} if port.group_projects else {}
+    fields: JSON = {"security_groups": sorted(port.security_group_ids)} if port.security_group_ids else {}
     if port.address_pairs:
         fields["allowed_address_pairs"] = translate_address_pairs(port)
-    # A Holdfast port belongs to the tenant of its groups. One without groups belongs to that of its network.
-    tenants = {get_tenant(project_id) for project_id in port.group_projects.values()}
-    if len(tenants) > 1:
-        raise UnsupportedError(
-            "security groups of several projects on one port", f"the projects are {', '.join(sorted(tenants))}"
-        )
-    if tenants - {get_tenant(port.network_project_id)}:
-        fields["tenant"] = tenants.pop()
-        if port.address_pairs:
-            detail = f"network {port.network_id} does not belong to project {fields['tenant']}"
-            raise UnsupportedError("allowed_address_pairs in a network of another project", detail)
     return fields
 
 
@@ -177,7 +211,7 @@ def translate_binding(port: records.Port) -> JSON:
     binding = port.binding
     # Any change of binding:profile leaves vif_type unbound for one transaction, which must not interrupt a running VM.
     is_served = binding.vif_type in (portbindings.VIF_TYPE_OVS, portbindings.VIF_TYPE_UNBOUND)
-    if not (port.is_enabled and is_served and binding.is_host_registered and binding.vnic_type == portbindings.VNIC_NORMAL):
+    if not (is_served and binding.is_host_registered and binding.vnic_type == portbindings.VNIC_NORMAL):
         return {}
     return {"hypervisor": binding.host} | ({"migration_target": binding.migrating_to} if binding.is_target_registered else {})
 
@@ -185,7 +219,8 @@ def translate_binding(port: records.Port) -> JSON:
 def translate_security_group(group: records.SecurityGroup) -> JSON:
     if not group.stateful:
         raise UnsupportedError("stateless security groups", f"stateful is false for group {group.id}")
-    return {"tenant": get_tenant(group.project_id)}
+    tenant = get_tenant(group.project_id)
+    return {"tenant": tenant, "shared": any(get_tenant(project_id) != tenant for project_id in group.user_project_ids)}
 
 
 def translate_security_rule(rule: records.SecurityRule) -> JSON | None:
@@ -206,8 +241,6 @@ def translate_security_rule(rule: records.SecurityRule) -> JSON | None:
             raise UnsupportedError("port ranges for other protocols than tcp, udp and sctp", f"protocol is {rule.protocol}")
         fields["port_min"], fields["port_max"] = bounds
     if rule.remote_group_id:
-        if rule.remote_project_id != rule.project_id:
-            raise UnsupportedError("remote groups of another project", f"remote_group_id is {rule.remote_group_id}")
         fields["remote_group"] = rule.remote_group_id
     elif rule.remote_ip_prefix and (prefix := parse_prefix("remote_ip_prefix", rule.remote_ip_prefix)).prefixlen > 0:
         fields["remote_cidr"] = str(prefix)

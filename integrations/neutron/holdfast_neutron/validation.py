@@ -45,9 +45,6 @@ def check_router_networks(router: records.Router, networks: Mapping[str, records
     for network in networks.values():
         if network.is_provider:
             raise UnsupportedError("router interfaces on flat and vlan networks", f"network {network.id} is one")
-        if network.project_id != router.project_id:
-            detail = f"network {network.id} does not belong to project {router.project_id}"
-            raise UnsupportedError("router interfaces on a network of another project", detail)
     # A Holdfast router reaches all subnets of an attached network.
     prefixes = sorted(
         (ipaddress.IPv4Network(subnet.cidr), network.id) for network in networks.values() for subnet in network.subnets

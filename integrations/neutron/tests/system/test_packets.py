@@ -95,3 +95,37 @@ def test_second_subnet_has_its_own_gateway_and_the_networks_mtu(cloud, project):
     assert "default via 10.0.2.1 " in guest.run_command("ip route").stdout
     assert "mtu 1300" in guest.run_command("ip link show eth0").stdout
     guest.wait_for_ping("10.0.2.1")
+
+
+def test_guest_gets_the_metadata_of_its_instance_and_project(cloud, neutron, project):
+    subnet, other_project = project.create_subnet("10.0.1.0/24"), Project(cloud)
+    owner = project.boot_guest(subnet, cloud.hypervisors[0])
+    visitor = other_project.boot_guest(subnet, cloud.hypervisors[0], port_security_enabled=False)
+    assert owner.fetch_metadata() == f"{owner.port['device_id']} {project.id} {owner.address}"
+    assert visitor.fetch_metadata() == f"{visitor.port['device_id']} {other_project.id} {visitor.address}"
+    neutron.update_resource("port", visitor.port, device_id=owner.port["device_id"])
+    expected = f"{owner.port['device_id']} {other_project.id} {visitor.address}"
+    wait_until("the port names another instance, but its own project", lambda: visitor.fetch_metadata() == expected)
+
+
+def test_projects_share_a_router_a_group_and_a_virtual_ip(cloud, neutron, project):
+    """The service's port has the shape of an Octavia amphora's."""
+    service = Project(cloud)
+    subnet, service_subnet = project.create_subnet("10.0.1.0/24"), service.create_subnet("10.0.2.0/24")
+    router, group = service.create_resource("router"), service.create_resource("security_group", name="balancer")
+    for attached in (subnet, service_subnet):
+        service.add_interface(router, subnet_id=attached["id"])
+    service.create_rule(group, protocol="icmp", remote_group_id=group["id"])
+    virtual_ip = project.create_port(subnet, security_groups=[group["id"]])["fixed_ips"][0]["ip_address"]
+    pairs = [{"ip_address": virtual_ip}]
+    amphora = service.boot_guest(subnet, cloud.hypervisors[0], security_groups=[group["id"]], allowed_address_pairs=pairs)
+    amphora.run_command(f"ip address add {virtual_ip}/32 dev eth0")
+    member = project.boot_guest(subnet, cloud.hypervisors[1], security_groups=[group["id"]])
+    member.wait_for_ping(virtual_ip)
+
+    routed = service.boot_guest(service_subnet, cloud.hypervisors[1])
+    assert not routed.can_ping(member.address)
+    own_group = project.create_resource("security_group", name="web")
+    project.create_rule(own_group, remote_group_id=routed.port["security_groups"][0])
+    neutron.update_resource("port", member.port, security_groups=[group["id"], own_group["id"]])
+    routed.wait_for_ping(member.address)

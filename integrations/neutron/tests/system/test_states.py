@@ -2,7 +2,6 @@
 
 import pytest
 
-from testbed.cloud import Project
 from testbed.hypervisor import PHYSICAL_NETWORK
 from testbed.neutron_server import ApiError
 
@@ -16,11 +15,11 @@ def assert_refused(message, function, *arguments, **fields):
 def test_unsupported_subnets(neutron, project):
     network = project.create_resource("network")
     assert_refused("support IPv6: cidr is 2001:db8::/64", project.create_subnet, "2001:db8::/64", network, ip_version=6)
-    assert_refused("gateway_ip is 10.8.0.1", project.create_subnet, "10.0.1.0/24", network, gateway_ip="10.8.0.1")
+    assert_refused("gateway_ip is 127.0.0.1", project.create_subnet, "10.0.1.0/24", network, gateway_ip="127.0.0.1")
     subnet = project.create_subnet("10.0.1.0/24", network)
     assert_refused("mtu is 500", neutron.update_resource, "network", network, mtu=500)
-    routes = [{"destination": "10.9.0.0/16", "nexthop": "0.0.0.0"}]
-    assert_refused("host_routes is 0.0.0.0", neutron.update_resource, "subnet", subnet, host_routes=routes)
+    routes = [{"destination": "0.0.0.0/0", "nexthop": "0.0.0.0"}]
+    assert_refused("a default route on the link", neutron.update_resource, "subnet", subnet, host_routes=routes)
     assert [(found["id"], found["host_routes"]) for found in neutron.list_resources("subnet", project_id=project.id)] == [
         (subnet["id"], [])
     ]
@@ -28,25 +27,19 @@ def test_unsupported_subnets(neutron, project):
 
 def test_fields_of_hidden_extensions(project):
     subnet = project.create_subnet("10.0.1.0/24")
-    group = project.create_resource("security_group", name="web")
     assert_refused("stateful", project.create_resource, "security_group", name="stateless", stateful=False)
     assert_refused("extra_dhcp_opts", project.create_port, subnet, extra_dhcp_opts=[{"opt_name": "mtu", "opt_value": "1400"}])
-    assert_refused("qos_policy_id", project.create_port, subnet, qos_policy_id=group["id"])
     assert_refused("segments", project.create_resource, "network", segments=[{"provider:network_type": "geneve"}])
     assert_refused("vlan_transparent", project.create_resource, "network", vlan_transparent=True)
 
 
-def test_unsupported_rules_and_ports(cloud, neutron, project):
-    other_project = Project(cloud)
-    group, other_group = (owner.create_resource("security_group", name="web") for owner in (project, other_project))
+def test_unsupported_rules_and_ports(neutron, project):
+    group = project.create_resource("security_group", name="web")
     assert_refused("ethertype is IPv6", project.create_rule, group, ethertype="IPv6")
     assert_refused("protocol is udplite", project.create_rule, group, protocol="udplite", port_range_min=5, port_range_max=6)
     address_group = project.create_resource("address_group", addresses=["192.0.2.0/24"])
     assert_refused("support address groups", project.create_rule, group, remote_address_group_id=address_group["id"])
-    assert_refused("remote groups of another project", project.create_rule, group, remote_group_id=other_group["id"])
     subnet = project.create_subnet("10.0.1.0/24")
-    assert_refused("several projects", project.create_port, subnet, security_groups=[group["id"], other_group["id"]])
-    assert_refused("another project", other_project.create_port, subnet, allowed_address_pairs=[{"ip_address": "10.0.1.99"}])
     port = project.create_port(subnet)
     assert_refused("224.0.0.18", neutron.update_resource, "port", port, allowed_address_pairs=[{"ip_address": "224.0.0.18"}])
     assert [found["allowed_address_pairs"] for found in neutron.list_resources("port", network_id=subnet["network_id"])] == [[]]
@@ -64,7 +57,6 @@ def test_unsupported_routers(cloud, neutron, project):
     port = project.create_port(subnet)
     assert_refused("several routers", project.add_interface, second_router, port_id=port["id"])
     assert neutron.get_resource("port", port)["device_owner"] == ""
-    assert_refused("another project", project.add_interface, router, subnet_id=Project(cloud).create_subnet("10.0.2.0/24")["id"])
     provider = {"provider:network_type": "vlan", "provider:physical_network": PHYSICAL_NETWORK, "provider:segmentation_id": 7}
     vlan_subnet = project.create_subnet("10.0.3.0/24", project.create_resource("network", **provider))
     assert_refused("flat and vlan", project.add_interface, router, subnet_id=vlan_subnet["id"])
@@ -98,7 +90,10 @@ def test_every_update_reaches_holdfast(cloud, neutron, project):
         "dns_servers": ["192.0.2.54", "192.0.2.53"],
         "routes": [{"destination": "10.9.0.0/16", "next_hop": "10.0.1.9"}],
     }
+    routes = [{"destination": "10.9.0.0/16", "nexthop": "0.0.0.0"}, {"destination": "10.7.0.0/16", "nexthop": "10.8.0.1"}]
+    update_and_compare("subnet", subnet, host_routes=routes)
     update_and_compare("subnet", subnet, host_routes=[])
+    project.create_subnet("10.0.6.0/24", gateway_ip="10.8.0.1")
     update_and_compare("subnet", subnet, enable_dhcp=False)
 
     group, remote_group = (project.create_resource("security_group", name=name) for name in ("web", "clients"))
@@ -129,3 +124,34 @@ def test_every_update_reaches_holdfast(cloud, neutron, project):
     neutron.call_api("PUT", f"routers/{router['id']}/remove_router_interface", {"subnet_id": second_subnet["id"]})
     neutron.delete_resource("subnet", second_subnet)
     neutron.delete_resource("security_group", group)
+
+
+def test_qos_policies(cloud, neutron, project):
+    def create_policy(rule_type, **rule):
+        policy = neutron.call_api("POST", "qos/policies", {"policy": {"project_id": project.id}})["policy"]
+        path = f"qos/policies/{policy['id']}/{rule_type}_rules"
+        return policy["id"], f"{path}/{neutron.call_api('POST', path, {f'{rule_type}_rule': rule})[f'{rule_type}_rule']['id']}"
+
+    def get_bandwidth():
+        cloud.assert_no_drift()
+        return cloud.cluster.find_resource("port", port["id"]).get("bandwidth")
+
+    subnet = project.create_subnet("10.0.1.0/24")
+    network, port = {"id": subnet["network_id"]}, project.create_port(subnet, cloud.hypervisors[0])
+    network_policy_id, network_rule_path = create_policy("bandwidth_limit", max_kbps=1000, max_burst_kbps=900)
+    port_policy_id, port_rule_path = create_policy("bandwidth_limit", max_kbps=2000, direction="ingress")
+    neutron.update_resource("network", network, qos_policy_id=network_policy_id)
+    assert get_bandwidth() == {"egress_kbps": 1000, "burst_kbit": 900}
+    neutron.call_api("PUT", network_rule_path, {"bandwidth_limit_rule": {"max_kbps": 1500}})
+    assert get_bandwidth() == {"egress_kbps": 1500, "burst_kbit": 900}
+    neutron.update_resource("port", port, qos_policy_id=port_policy_id)
+    assert get_bandwidth() == {"ingress_kbps": 2000}
+    neutron.call_api("DELETE", port_rule_path)
+    assert get_bandwidth() is None
+    neutron.update_resource("port", port, qos_policy_id=None)
+    assert get_bandwidth() == {"egress_kbps": 1500, "burst_kbit": 900}
+    neutron.update_resource("network", network, qos_policy_id=None)
+    assert get_bandwidth() is None
+    with pytest.raises(ApiError, match="QosRuleNotSupported"):
+        neutron.update_resource("port", port, qos_policy_id=create_policy("dscp_marking", dscp_mark=26)[0])
+    neutron.delete_resource("port", port)

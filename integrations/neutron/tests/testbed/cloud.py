@@ -5,20 +5,25 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import sqlalchemy as sa
+from oslo_config import cfg
 
-from holdfast_neutron import change_queue, comparison, tables
+from holdfast_neutron import change_queue, comparison, config, tables
 from holdfast_neutron.client import UnavailableError
 from holdfast_neutron.deployment import Deployment
 from testbed.database import Database
 from testbed.fake_nova import FakeNova
 from testbed.holdfast_cluster import HoldfastCluster
-from testbed.hypervisor import PHYSICAL_CIDR, PHYSICAL_NETWORK, Guest, Hypervisor, create_physical_machine
+from testbed.hypervisor import METADATA_ADDRESS, PHYSICAL_CIDR, PHYSICAL_NETWORK, Guest, Hypervisor, create_physical_machine
 from testbed.neutron_server import NeutronServer
 from testbed.processes import wait_until
 
 
 class Cloud:
     def __init__(self, create_neutron=NeutronServer):
+        # The comparisons of this process need the server's options.
+        config.register_options()
+        cfg.CONF.set_override("metadata", override=True, group=config.GROUP)
+        cfg.CONF.set_override("metadata_address", METADATA_ADDRESS, config.GROUP)
         with ThreadPoolExecutor() as executor:
             database = executor.submit(Database)
             self.cluster, self.nova, self.physical_machine = HoldfastCluster(), FakeNova(), create_physical_machine()

@@ -1,15 +1,17 @@
-"""Records the external events that Neutron sends to Nova."""
+"""Records the external events that Neutron sends to Nova, and answers the agents' metadata requests."""
 
+import hmac
 import json
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 NOVA_PORT = 8774
+METADATA_URL, METADATA_SECRET = f"http://192.0.2.1:{NOVA_PORT}", "secret"
 
 
 class FakeNova(ThreadingHTTPServer):
     def __init__(self):
-        super().__init__(("127.0.0.1", NOVA_PORT), EventHandler)
+        super().__init__(("", NOVA_PORT), EventHandler)
         self.events = []
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -22,8 +24,15 @@ class EventHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         events = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["events"]
         self.server.events += events
-        body = json.dumps({"events": [event | {"code": 200} for event in events]}).encode()
-        self.send_response(200)
+        self.send_body(200, json.dumps({"events": [event | {"code": 200} for event in events]}).encode())
+
+    def do_GET(self):
+        signature = hmac.new(METADATA_SECRET.encode(), self.headers["X-Instance-ID"].encode(), "sha256").hexdigest()
+        body = " ".join(self.headers[name] for name in ("X-Instance-ID", "X-Tenant-ID", "X-Forwarded-For"))
+        self.send_body(200 if signature == self.headers["X-Instance-ID-Signature"] else 403, body.encode())
+
+    def send_body(self, status, body):
+        self.send_response(status)
         self.send_header("Content-Type", "application/json")
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()

@@ -3,15 +3,23 @@
 import itertools
 import os
 
+from testbed.fake_nova import METADATA_SECRET, METADATA_URL
 from testbed.processes import get_directory, run_command, start_daemon, wait_until
 
 PHYSICAL_NETWORK = "internet"
 PHYSICAL_CIDR, PHYSICAL_GATEWAY = "198.51.100.0/24", "198.51.100.1"
+# No test sends to the real address, which may be that of the service of the machine that runs it.
+METADATA_ADDRESS = "203.0.113.80"
 DHCP_SCRIPT = """#!/bin/sh
 [ "$1" = bound ] || exit 0
 ip link set "$interface" mtu "$mtu"
 ip address add "$ip/$mask" dev "$interface"
 [ -z "$router" ] || ip route add default via "$router"
+set -- $staticroutes
+while [ $# -gt 0 ]; do
+  [ "$2" != 0.0.0.0 ] || ip route add "$1" dev "$interface"
+  shift 2
+done
 """
 guest_numbers = itertools.count()
 
@@ -72,11 +80,13 @@ class Hypervisor(Namespace):
         self.run_command(f"ip address add 192.0.2.{120 + index}/32 dev eth2")
         self.run_command("ip route add 192.0.2.1/32 dev eth2")
         cluster.run_command(f"pki issue agent/{self.name}")
+        (directory / "metadata-secret").write_text(METADATA_SECRET)
         self.start_daemon(
             "agent",
             f"{cluster.binary} agent --controllers {cluster.agent_addresses} {cluster.format_credentials(f'agent-{self.name}')}"
             f" --tunnel-ip {self.tunnel_ip} --datapath-type netdev --bridge-mappings {PHYSICAL_NETWORK}:br-ex --listen="
-            f" --ovs-run-directory {directory} --runtime-directory {directory}/agent",
+            f" --ovs-run-directory {directory} --runtime-directory {directory}/agent"
+            f" --metadata-url {METADATA_URL} --metadata-secret-file {directory}/metadata-secret",
         )
 
     def start_daemon(self, name, command):
@@ -103,7 +113,10 @@ class Guest(Namespace):
         if not script.exists():
             script.write_text(DHCP_SCRIPT)
             script.chmod(0o755)
-        self.run_command(f"busybox udhcpc -i eth0 -f -q -n -t 30 -T 1 -O mtu -s {script}")
+        self.run_command(f"busybox udhcpc -i eth0 -f -q -n -t 30 -T 1 -O mtu -O staticroutes -s {script}")
+
+    def fetch_metadata(self):
+        return self.run_command(f"busybox wget -q -Y off -O - http://{METADATA_ADDRESS}/openstack", check=False).stdout
 
     def unplug_interface(self):
         self.hypervisor.configure_switch(f"del-port br-int {self.name}")

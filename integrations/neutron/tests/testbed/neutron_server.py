@@ -7,7 +7,7 @@ import sys
 import urllib3
 
 from testbed.fake_nova import NOVA_PORT
-from testbed.hypervisor import PHYSICAL_NETWORK
+from testbed.hypervisor import METADATA_ADDRESS, PHYSICAL_NETWORK
 from testbed.processes import get_directory, run_command, start_daemon, wait_until
 
 RUN_SERVER = "from neutron.cmd.eventlet.server import main; main()"
@@ -58,7 +58,7 @@ lock_path = {directory}/locks
 [ml2]
 type_drivers = geneve,flat,vlan
 tenant_network_types = geneve
-extension_drivers = port_security
+extension_drivers = port_security,qos
 mechanism_drivers = {mechanism_drivers}
 [ml2_type_geneve]
 vni_ranges = 1:1000
@@ -73,6 +73,8 @@ ca_file = {files[0]}
 certificate_file = {files[1]}
 key_file = {files[2]}
 datapath_type = netdev
+metadata = true
+metadata_address = {metadata_address}
 """
 
 
@@ -92,7 +94,8 @@ class NeutronServer:
         configuration = CONFIGURATION.format(
             api_port=api_port,
             auth_strategy="keystone" if keystone_section else "noauth",
-            service_plugins="holdfast-router" if has_driver else "router",
+            service_plugins="holdfast-router,qos" if has_driver else "router,qos",
+            metadata_address=METADATA_ADDRESS,
             mechanism_drivers="holdfast" if has_driver else "",
             directory=directory,
             api_worker_count=api_worker_count,

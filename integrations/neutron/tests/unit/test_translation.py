@@ -6,6 +6,7 @@ from holdfast_neutron import translation, validation
 from holdfast_neutron.errors import UnsupportedError
 from holdfast_neutron.records import (
     AddressPair,
+    BandwidthLimit,
     Binding,
     Network,
     Port,
@@ -56,6 +57,7 @@ def test_network_has_the_options_of_its_subnet():
         "tenant": "acme",
         "cidrs": ["10.0.1.0/24"],
         "shared": True,
+        "trusted_tenants": ["*"],
         "mtu": 1400,
         "subnets": [
             {
@@ -107,6 +109,10 @@ def test_only_an_external_network_keeps_its_gateway_without_dhcp(is_external, ha
             create_network(create_subnet(host_routes=[Route(f"10.9.{octet}.0/24", "10.0.1.9") for octet in range(25)])),
             "more than 24",
         ),
+        (
+            create_network(create_subnet(host_routes=[Route(f"10.9.{octet}.0/24", f"10.8.0.{octet}") for octet in range(24)])),
+            "more than 360 bytes",
+        ),
         (create_network(mtu=575), "mtu is 575"),
     ],
 )
@@ -131,9 +137,27 @@ def test_binding(changes, expected):
     assert translation.translate_binding(create_port(binding=dataclasses.replace(BINDING, **changes))) == expected
 
 
-def test_port_has_the_tenant_of_its_groups():
-    assert "tenant" not in translation.translate_port(create_port(group_projects={"group": "acme"}))
-    assert translation.translate_port(create_port(group_projects={"group": "other"}))["tenant"] == "other"
+def test_instance_id_comes_only_with_the_ports_own_project():
+    def translate_identity(**fields):
+        port = translation.translate_port(create_port(**fields))
+        return port.get("tenant"), port.get("instance_id")
+
+    assert translate_identity(project_id="acme", device_id="vm") == (None, "vm")
+    assert translate_identity(project_id="other", device_id="vm", port_security_enabled=False) == ("other", "vm")
+    assert translate_identity(project_id="", device_id="vm") == (None, None)
+    assert translate_identity(project_id="acme", device_id="vm\n") == (None, None)
+
+
+def test_network_with_the_metadata_address_has_no_service():
+    networks = [create_network(create_subnet(), metadata_address=address) for address in (None, "192.0.2.80", "10.0.1.80")]
+    assert [translation.translate_network(network).get("metadata_address") for network in networks] == [None, "192.0.2.80", None]
+
+
+def test_bandwidth():
+    assert translation.translate_bandwidth([BandwidthLimit("egress", 0, 900)]) == {}
+    assert translation.translate_bandwidth([BandwidthLimit("egress", 2**31 - 1, 0), BandwidthLimit("ingress", 500, 900)]) == {
+        "bandwidth": {"egress_kbps": 1_000_000_000, "ingress_kbps": 500, "burst_kbit": 900}
+    }
 
 
 def test_address_pairs_are_normalized():
@@ -151,7 +175,7 @@ def test_address_pairs_are_normalized():
 @pytest.mark.parametrize(
     ("port", "message"),
     [
-        (create_port(group_projects={f"group-{index}": "acme" for index in range(33)}), "more than 32"),
+        (create_port(security_group_ids=[f"group-{index}" for index in range(33)]), "more than 32"),
         (create_port(address_pairs=[AddressPair("::/0", MAC)]), "IPv6"),
         (create_port(address_pairs=[AddressPair("10.0.1.99", "03:bf:0a:00:01:63")]), "multicast"),
     ],
@@ -169,7 +193,7 @@ def test_unsupported_port(port, message):
         ({"protocol": "vrrp", "remote_ip_prefix": "10.0.0.5/24"}, {"protocol": "112", "remote_cidr": "10.0.0.0/24"}),
         ({"protocol": "6", "port_range_min": 80, "port_range_max": 90}, {"protocol": "tcp", "port_min": 80, "port_max": 90}),
         ({"protocol": "1", "port_range_min": 0}, {"protocol": "icmp", "icmp_type": 0}),
-        ({"remote_group_id": "peers", "remote_project_id": "acme"}, {"protocol": "any", "remote_group": "peers"}),
+        ({"remote_group_id": "peers"}, {"protocol": "any", "remote_group": "peers"}),
     ],
 )
 def test_rule(fields, expected):
