@@ -36,12 +36,13 @@ func RequirePrograms(t testing.TB, programs ...string) {
 	t.Helper()
 	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
-			skipOutsideCI(t, fmt.Sprintf("%s is not on PATH; install openvswitch-switch, iproute2, iputils-ping and ethtool", program))
+			SkipOutsideCI(t, fmt.Sprintf("%s is not on PATH; install openvswitch-switch, iproute2, iputils-ping and ethtool", program))
 		}
 	}
 }
 
-func skipOutsideCI(t testing.TB, reason string) {
+// SkipOutsideCI skips the test, or fails it with CI=true.
+func SkipOutsideCI(t testing.TB, reason string) {
 	t.Helper()
 	if os.Getenv("CI") == "true" {
 		t.Fatalf("this test must run when CI=true, but %s", reason)

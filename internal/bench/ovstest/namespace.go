@@ -19,7 +19,7 @@ func NewNamespace(t testing.TB) *Namespace {
 	RequirePrograms(t, "ip", "ethtool", "ping")
 	created, err := netns.New()
 	if err != nil {
-		skipOutsideCI(t, fmt.Sprintf("creating a network namespace needs root: %v", err))
+		SkipOutsideCI(t, fmt.Sprintf("creating a network namespace needs root: %v", err))
 	}
 	namespace := &Namespace{created}
 	t.Cleanup(func() { _ = namespace.Close() })

@@ -1,0 +1,40 @@
+# A tenant whose guest boots from a cloud image: it gets its address from DHCP, and its key
+# and user data from the metadata service. It needs the hypervisors hv-0 and hv-1, whose
+# agents have --metadata-url, --metadata-secret-file and --bridge-mappings physical:BRIDGE.
+# Apply it with: holdfast apply -f examples/cloud-guest.yaml
+network:
+  id: internet
+  tenant: operator
+  cidrs: [198.51.100.0/24]
+  provider: {physical_network: physical}
+  dhcp: {gateway: 198.51.100.1}
+---
+network:
+  id: shop
+  tenant: shop
+  cidrs: [10.0.1.0/24]
+  dhcp: {gateway: 10.0.1.1}
+  metadata: true
+---
+router:
+  id: shop
+  tenant: shop
+  interfaces:
+    - {network: shop, ip: 10.0.1.1, mac: "02:00:00:00:01:01"}
+---
+floating_ip: {id: shop, network: internet, ip: 198.51.100.5, port: shop-0}
+---
+security_group: {id: shop, tenant: shop}
+---
+# The guest may open any connection, and accepts none. Metadata needs no rule.
+security_rule: {id: shop-egress, security_group: shop, direction: egress, protocol: any}
+---
+port:
+  id: shop-0
+  network: shop
+  mac: "02:00:00:00:01:0a"
+  ips: [10.0.1.10]
+  hypervisor: hv-0
+  security_groups: [shop]
+  instance_id: 6f1c2a0e-9d3b-4c57-8a41-0b7e5d2f9c10
+  bandwidth: {ingress_kbps: 1000000, egress_kbps: 1000000}
