@@ -21,8 +21,8 @@ router:
   tenant: shop
   interfaces:
     - {network: shop, ip: 10.0.1.1, mac: "02:00:00:00:01:01"}
----
-floating_ip: {id: shop, network: internet, ip: 198.51.100.5, port: shop-0}
+  # Source NAT. The first live hypervisor of the list holds the address.
+  gateway: {network: internet, ips: [198.51.100.5], hypervisors: [hv-0, hv-1]}
 ---
 security_group: {id: shop, tenant: shop}
 ---
