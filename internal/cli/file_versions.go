@@ -179,5 +179,6 @@ func isSameResource(written, stored *holdfastv1.Resource) bool {
 			rule.Protocol = protocol.GetName(detail)
 		}
 	}
+	normalizeIPv6(written)
 	return written.EqualVT(stored)
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
 
@@ -142,7 +143,11 @@ func getResourceCells(resource *holdfastv1.Resource) []any {
 		} else if rule.GetPortMin() == rule.GetPortMax() {
 			ports = fmt.Sprint(rule.GetPortMin())
 		}
-		return []any{rule.GetSecurityGroup(), rule.GetDirection(), rule.GetProtocol(), ports, cmp.Or(rule.GetRemoteGroup(), rule.GetRemoteCidr(), "any")}
+		protocol := rule.GetProtocol()
+		if rule.GetIpVersion() == 6 && protocol != entry.ICMPv6Name {
+			protocol += " (IPv6)"
+		}
+		return []any{rule.GetSecurityGroup(), rule.GetDirection(), protocol, ports, cmp.Or(rule.GetRemoteGroup(), rule.GetRemoteCidr(), "any")}
 	case *holdfastv1.Resource_Router:
 		return []any{kind.Router.GetTenant(), len(kind.Router.GetInterfaces()), len(kind.Router.GetRoutes()), kind.Router.GetGateway().GetIps(), kind.Router.GetGateway().GetHypervisors()}
 	case *holdfastv1.Resource_FloatingIp:

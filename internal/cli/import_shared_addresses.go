@@ -16,7 +16,7 @@ func (r reservedPrefixes) addAddresses(network string, addresses ...string) {
 	if prefixes := r[network]; prefixes != nil {
 		for _, text := range addresses {
 			address, _ := netip.ParseAddr(text) // checkValues has accepted it.
-			prefixes[netip.PrefixFrom(address, 32)] = true
+			prefixes[netip.PrefixFrom(address, address.BitLen())] = true
 		}
 	}
 }
@@ -48,7 +48,7 @@ func (r reservedPrefixes) addNarrowPairs(port *holdfastv1.Port, network *holdfas
 
 func (r reservedPrefixes) containsAddress(network, text string) bool {
 	address, _ := netip.ParseAddr(text)
-	for length := 32; length > 0 && len(r[network]) > 0; length-- {
+	for length := address.BitLen(); length > 0 && len(r[network]) > 0; length-- {
 		if r[network][netip.PrefixFrom(address, length).Masked()] {
 			return true
 		}

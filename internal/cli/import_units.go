@@ -88,14 +88,14 @@ func getAddresses(resource *holdfastv1.Resource) (addresses []networkAddress) {
 	if port := resource.GetPort(); port != nil {
 		addresses = append(addresses, networkAddress{port.Network, normalizeMAC(port.Mac)})
 		for _, ip := range port.Ips {
-			addresses = append(addresses, networkAddress{port.Network, ip})
+			addresses = append(addresses, networkAddress{port.Network, normalizeAddress(ip)})
 		}
 	}
 	for _, attachment := range resource.GetRouter().GetInterfaces() {
-		addresses = append(addresses, networkAddress{attachment.Network, normalizeMAC(attachment.Mac)}, networkAddress{attachment.Network, attachment.Ip})
+		addresses = append(addresses, networkAddress{attachment.Network, normalizeMAC(attachment.Mac)}, networkAddress{attachment.Network, normalizeAddress(attachment.Ip)})
 	}
 	for _, ip := range resource.GetRouter().GetGateway().GetIps() {
-		addresses = append(addresses, networkAddress{resource.GetRouter().Gateway.Network, ip})
+		addresses = append(addresses, networkAddress{resource.GetRouter().Gateway.Network, normalizeAddress(ip)})
 	}
 	return addresses
 }

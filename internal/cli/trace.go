@@ -14,7 +14,7 @@ func newTraceCommand() *cobra.Command {
 		Use:   "trace SOURCE_PORT DESTINATION",
 		Short: "Show a packet's path and verdict, with the intent behind each step",
 		Long: `Follow the first packet of a connection through the flow tables that the current
-intent calls for. DESTINATION is a port ID or an IPv4 address. The verdict also
+intent calls for. DESTINATION is a port ID or an IP address. The verdict also
 reflects what the agents on the path report about their switches. The exit code
 is 7 if the packet is dropped or its verdict is unknown.`,
 		Example: "  holdfast trace web-1 db-1 --protocol tcp --port 5432\n  holdfast trace web-1 10.0.1.5 --flows",
@@ -22,7 +22,7 @@ is 7 if the packet is dropped or its verdict is unknown.`,
 	}
 	var request holdfastv1.TraceRequest
 	flags := command.Flags()
-	flags.StringVar(&request.Protocol, "protocol", "", "tcp, udp, icmp, sctp or a number (default: tcp with --port, otherwise icmp)")
+	flags.StringVar(&request.Protocol, "protocol", "", "tcp, udp, icmp, icmpv6, sctp or a number (default: tcp with --port, otherwise icmp)")
 	flags.Uint32Var(&request.DestinationPortNumber, "port", 0, "TCP or UDP destination port")
 	flags.Uint32Var(&request.SourcePortNumber, "source-port", 0, "TCP or UDP source port")
 	flags.StringVar(&request.SourceIp, "source-ip", "", "source address (default: the first address of SOURCE_PORT)")

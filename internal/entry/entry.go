@@ -55,8 +55,9 @@ func (e Entry) IsValid() bool {
 	}
 }
 
-// KindCount is the number of kinds that views can have. It omits the wide kinds, which no view has yet.
-const KindCount = int(kindLimit-1) + int(kindEscape-firstExtendedKind) + int(escapedKindLimit-firstEscapedKind)
+// KindCount is the number of kinds that views can have.
+const KindCount = int(kindLimit-1) + int(kindEscape-firstExtendedKind) + int(escapedKindLimit-firstEscapedKind) +
+	int(wideKindLimit-firstWideKind) + int(wideValueKindLimit-firstWideValueKind)
 
 // PartitionKind is the type of a partition.
 type PartitionKind uint8

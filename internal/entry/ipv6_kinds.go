@@ -9,11 +9,11 @@ func newWideEntry(kind Kind, key uint64, keyAddress IPv6, value uint64, valueAdd
 // getKeyPrefix returns the address of the key, with the length in the low 8 bits of Key.
 func (e Entry) getKeyPrefix() IPv6Prefix { return IPv6Prefix{e.wide.Value().key, uint8(e.Key)} }
 
-// IPv6Neighbor, in PartitionNetwork, is Neighbor for an IPv6 address, link-local ones included.
+// IPv6Neighbor, in PartitionNetwork or PartitionPublicAddresses, is Neighbor for an IPv6 address, link-local ones included.
 type IPv6Neighbor struct {
 	IP  IPv6
 	MAC MAC
-	// Owner and Tenant are 0 for a router.
+	// Owner and Tenant are 0 for a router. Owner is 0 in PartitionPublicAddresses too, because only some switches have that.
 	Owner  Owner
 	Tenant uint32
 	// IsFixed is set for a router and a bound port. No address pair takes such an address.
@@ -28,6 +28,28 @@ func (n IPv6Neighbor) Encode() Entry {
 // IPv6Neighbor decodes an entry of KindIPv6Neighbor.
 func (e Entry) IPv6Neighbor() IPv6Neighbor {
 	return IPv6Neighbor{e.wide.Value().key, MAC(e.Value & macMask), Owner(e.Value >> ownerShift), uint32(e.Key), e.Key>>32&1 == 1}
+}
+
+// IsRouter reports whether the address is a router's.
+func (n IPv6Neighbor) IsRouter() bool { return n.Tenant == 0 }
+
+// IPv6LocalNeighbor, in PartitionLocalPorts, is LocalAddress for an IPv6 address. Its IPv6Neighbor is in PartitionPublicAddresses.
+type IPv6LocalNeighbor struct {
+	Slot    uint16
+	Network uint32
+	IP      IPv6
+	MAC     MAC
+	Owner   Owner
+}
+
+// Encode returns the entry.
+func (n IPv6LocalNeighbor) Encode() Entry {
+	return newWideEntry(KindIPv6LocalNeighbor, uint64(n.Network)<<16|uint64(n.Slot), n.IP, uint64(n.Owner)<<ownerShift|uint64(n.MAC), IPv6{})
+}
+
+// IPv6LocalNeighbor decodes an entry of KindIPv6LocalNeighbor.
+func (e Entry) IPv6LocalNeighbor() IPv6LocalNeighbor {
+	return IPv6LocalNeighbor{uint16(e.Key), uint32(e.Key >> 16), e.wide.Value().key, MAC(e.Value & macMask), Owner(e.Value >> ownerShift)}
 }
 
 // IPv6Interface, in PartitionRouter, is RouterInterface for a network in which the router has an IPv6 address.
@@ -109,18 +131,20 @@ type IPv6Port struct {
 	Slot uint16
 	// MAC is the one by which the network knows the port.
 	MAC MAC
-	// IsUnfiltered is set without port security, and IsForeign in another tenant's network.
+	// IsUnfiltered is set without port security, and IsForeign in another tenant's network, where the port then receives only for its IPs.
 	IsUnfiltered, IsForeign bool
+	// ArrivalNetwork is the port's network on the target of its migration, and otherwise 0.
+	ArrivalNetwork uint32
 }
 
 // Encode returns the entry.
 func (p IPv6Port) Encode() Entry {
-	return newWideEntry(KindIPv6Port, uint64(p.Slot), IPv6{}, encodeBool(p.IsForeign)<<49|encodeBool(p.IsUnfiltered)<<48|uint64(p.MAC), IPv6{})
+	return newWideEntry(KindIPv6Port, uint64(p.ArrivalNetwork)<<16|uint64(p.Slot), IPv6{}, encodeBool(p.IsForeign)<<49|encodeBool(p.IsUnfiltered)<<48|uint64(p.MAC), IPv6{})
 }
 
 // IPv6Port decodes an entry of KindIPv6Port.
 func (e Entry) IPv6Port() IPv6Port {
-	return IPv6Port{uint16(e.Key), MAC(e.Value & macMask), e.Value>>48&1 == 1, e.Value>>49&1 == 1}
+	return IPv6Port{uint16(e.Key), MAC(e.Value & macMask), e.Value>>48&1 == 1, e.Value>>49&1 == 1, uint32(e.Key >> 16)}
 }
 
 // IPv6Source, in PartitionLocalPorts, is the element at Index of the addresses that a local port may use: its

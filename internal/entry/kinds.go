@@ -89,12 +89,13 @@ const (
 	KindIPv6Source        Kind = 0x85
 	KindIPv6VirtualPrefix Kind = 0x86
 	KindIPv6Link          Kind = 0x87
+	KindIPv6LocalNeighbor Kind = 0x88
 	KindIPv6Route         Kind = 0xc0
 	KindIPv6Candidate     Kind = 0xc1
 	KindIPv6Subnet        Kind = 0xc2
 	KindIPv6DNSServer     Kind = 0xc3
 
-	firstWideKind, wideKindLimit           Kind = 0x80, 0x88
+	firstWideKind, wideKindLimit           Kind = 0x80, 0x89
 	firstWideValueKind, wideValueKindLimit Kind = 0xc0, 0xc4
 )
 

@@ -22,6 +22,8 @@ const (
 	OptionOtherDHCPForwarded PipelineOptions = 1 << 17
 	// OptionUnfilteredPortsTracked records the connections of ports without port security.
 	OptionUnfilteredPortsTracked PipelineOptions = 1 << 18
+	// OptionIPv6 adds the static flows of IPv6, which admit no packet of a port without an IPv6Port.
+	OptionIPv6 PipelineOptions = 1 << 32
 	// OptionPeerOwnersCarried names the sender's owner in each packet to a floating IP.
 	OptionPeerOwnersCarried PipelineOptions = 1 << 19
 	// OptionGateways adds the static flows of routers' gateways, and of the floating IPs of virtual IPs.
@@ -45,6 +47,7 @@ const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOver
 	OptionPublicAddressesOmitted |
 	OptionOtherDHCPForwarded |
 	OptionNetworkTenantsNamed |
+	OptionIPv6 |
 	OptionUnfilteredPortsTracked |
 	OptionGateways |
 	OptionPeerOwnersCarried

@@ -20,12 +20,13 @@ func TestEscapedAndWideEntriesRoundTrip(t *testing.T) {
 	}
 	checkRoundTrip(t, KindNetworkMTU, Entry.NetworkMTU, NetworkMTU{576, false}, NetworkMTU{65535, true})
 	checkRoundTrip(t, KindIPv6Neighbor, Entry.IPv6Neighbor, IPv6Neighbor{}, IPv6Neighbor{maxIPv6, macMask, MaxOwner, MaxNetwork, true})
+	checkRoundTrip(t, KindIPv6LocalNeighbor, Entry.IPv6LocalNeighbor, IPv6LocalNeighbor{}, IPv6LocalNeighbor{MaxSlot, MaxNetwork, maxIPv6, macMask, MaxOwner})
 	host := maxIPv6.AsPrefix()
 	checkRoundTrip(t, KindIPv6Interface, Entry.IPv6Interface, IPv6Interface{}, IPv6Interface{MaxNetwork, macMask})
 	checkRoundTrip(t, KindIPv6Rule, Entry.IPv6Rule, IPv6Rule{}, IPv6Rule{Rule{Egress: true, Protocol: ProtocolSCTP, Port: 65535, PortPrefixLength: 16}, host},
 		IPv6Rule{Rule: Rule{Protocol: ProtocolICMPCode, Detail: 65535, RemoteGroup: MaxNetwork, RemoteGroupIndex: MaxGroupIndex, HasVersion4Flows: true}})
 	checkRoundTrip(t, KindIPv6Member, Entry.IPv6Member, IPv6Member{}, IPv6Member{maxIPv6, MaxNetwork, MaxGroupIndex, true})
-	checkRoundTrip(t, KindIPv6Port, Entry.IPv6Port, IPv6Port{}, IPv6Port{MaxSlot, macMask, true, false}, IPv6Port{IsForeign: true})
+	checkRoundTrip(t, KindIPv6Port, Entry.IPv6Port, IPv6Port{}, IPv6Port{MaxSlot, macMask, true, false, MaxNetwork}, IPv6Port{IsForeign: true})
 	checkRoundTrip(t, KindIPv6Source, Entry.IPv6Source, IPv6Source{}, IPv6Source{MaxSlot, 512, host, macMask, true, false}, IPv6Source{SelectsMAC: true})
 	checkRoundTrip(t, KindIPv6VirtualPrefix, Entry.IPv6VirtualPrefix, IPv6VirtualPrefix{}, IPv6VirtualPrefix{host, MaxNetwork})
 	checkRoundTrip(t, KindIPv6Link, Entry.IPv6Link, IPv6Link{}, IPv6Link{65535, true})

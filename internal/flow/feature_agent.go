@@ -46,6 +46,9 @@ const (
 )
 
 func (r Request) String() string {
+	if r >= RequestIPv6Configuration {
+		return ipv6RequestDescriptions[r]
+	}
 	return [...]string{
 		"", "answers the DHCP request", "reports the expired TTL to the sender", "resolves the next hop with ARP",
 		"learns from the ARP packet", "learns from the ARP packet", "learns from the ARP packet", "translates the ICMP error", "translates the ICMP error",

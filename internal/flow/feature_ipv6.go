@@ -1,63 +1,184 @@
 package flow
 
 import (
-	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-var matchIPv6 = matchExact(FieldEthType, EthTypeIPv6)
+// The files feature_ipv6*.go declare IPv6. Its packets share the tables of the security groups and of switching with IPv4. They
+// have their own wherever an address is looked up, because RegisterNeighborIPv6 overlaps registers of IPv4. It is 0 in all shared
+// tables but TableLearned. docs/internals/pipeline.md follows a packet, and journal/ipv6.md compares the alternatives.
 
-// ipv6Feature has the routes and neighbors of IPv6. No view has its entries yet, and port security admits no IPv6 packet.
-var ipv6Feature = feature{
-	wideTemplates: map[shape]wideTemplate{
-		shapeIPv6Neighbor: func(network, _ uint64, ip Bits, value uint64, _ Bits) Rule {
-			neighbor := entry.Entry{Value: value}.Neighbor()
-			return Rule{TableNeighbors, priorityNormal,
-				[]Match{matchIPv6, matchExact(RegisterNetwork, network), {RegisterNeighborIPv6, ip, RegisterNeighborIPv6.FullMask()}},
-				[]Action{SetField{FieldEthDestination, uint64(neighbor.MAC)}, SetField{RegisterOwner, uint64(neighbor.Owner)}, Resubmit{TableResolved}}}
-		},
-		// rank is twice the prefix length, plus 1 if the route is connected.
-		shapeIPv6Route: func(router, rank uint64, destination Bits, network uint64, nextHop Bits) Rule {
-			var loadNextHop Action = SetWideField{RegisterNeighborIPv6, nextHop}
-			if rank&1 == 1 {
-				loadNextHop = Move{FieldDestinationIPv6, RegisterNeighborIPv6}
-			}
-			return Rule{TableRoutes, priorityRouteBase + uint16(rank),
-				appendWidePrefix([]Match{matchIPv6, matchExact(RegisterRouter, router)}, FieldDestinationIPv6, destination, uint8(rank>>1)),
-				[]Action{DecrementTTL{}, SetField{RegisterNetwork, network}, loadNextHop, Resubmit{TableNeighbors}}}
-		},
-	},
-	entries: map[entry.Kind]entryDeclaration{
-		entry.KindIPv6Neighbor: {
-			func(record entry.Record) flowList {
-				return flowList{NewIPv6Neighbor(record.Partition.Number(), record.IPv6Neighbor())}
-			},
-			func(record entry.Record, names Names) string {
-				return fmt.Sprintf("%s: %s is at %s", names.Network(record.Partition.Number()), record.IPv6Neighbor().IP, record.IPv6Neighbor().MAC)
-			},
-		},
-		entry.KindIPv6Route: {
-			func(record entry.Record) flowList {
-				return flowList{NewIPv6Route(record.Partition.Number(), record.IPv6Route())}
-			},
-			func(record entry.Record, names Names) string {
-				return fmt.Sprintf("a route sends %s to %s", record.IPv6Route().Destination, names.Network(record.IPv6Route().Network))
-			},
-		},
-	},
+// The tables of IPv6.
+const (
+	TableIPv6Source        Table = 72
+	TableIPv6Sender        Table = 73
+	TableIPv6Port          Table = 74
+	TableIPv6SourceMAC     Table = 75
+	TableIPv6Neighbors     Table = 76
+	TableIPv6Conntrack     Table = 77
+	TableIPv6DomainRouter  Table = 78
+	TableIPv6DomainNetwork Table = 79
+	TableIPv6Claim         Table = 81
+	TableIPv6Resolved      Table = 82
+	TableIPv6RouterInput   Table = 83
+	TableIPv6Routes        Table = 84
+	TableIPv6SourceMTU     Table = 85
+	TableIPv6MTU           Table = 86
+	TableIPv6RouterOutput  Table = 87
+	TableIPv6OwnClaim      Table = 88
+	TableIPv6Discovery     Table = 89
+)
+
+var ipv6TableDescriptions = map[Table]tableDescription{
+	TableIPv6Source:        {"IPv6 source", "the lookup failed"},
+	TableIPv6Sender:        {"IPv6 port security", "the packet is not from the port's MAC and one of its IPv6 addresses, or advertises another address"},
+	TableIPv6Port:          {"IPv6 port", "the port has no IPv6 address"},
+	TableIPv6SourceMAC:     {"IPv6 source MAC", "the lookup failed"},
+	TableIPv6Neighbors:     {"IPv6 neighbors", "no port or router interface of the network has the IP"},
+	TableIPv6Conntrack:     {"IPv6 conntrack", "the packet is for a port in another tenant's network but not for one of its IPs"},
+	TableIPv6DomainRouter:  {"IPv6 owner lookup: router", "the lookup failed"},
+	TableIPv6DomainNetwork: {"IPv6 owner lookup: network", "the lookup failed"},
+	TableIPv6Claim:         {"IPv6 claim", "the packet is no neighbor message"},
+	TableIPv6Resolved:      {"IPv6 next hop", "the packet is for the router, but is no echo request"},
+	TableIPv6RouterInput:   {"IPv6 router input", "the destination MAC is multicast"},
+	TableIPv6Routes:        {"IPv6 routes", "no route matches, or an address is multicast, link-local or loopback"},
+	TableIPv6SourceMTU:     {"IPv6 source MTU", "the lookup failed"},
+	TableIPv6MTU:           {"IPv6 MTU", "the lookup failed"},
+	TableIPv6RouterOutput:  {"IPv6 router output", "the router has no IPv6 address in the destination network"},
+	TableIPv6OwnClaim:      {"IPv6 claim: own address", "the lookup failed"},
+	TableIPv6Discovery:     {"IPv6 neighbor discovery", "the message claims the address of another port or of the router"},
 }
 
-// NewIPv6Neighbor is NewNeighbor for an IPv6 address.
-func NewIPv6Neighbor(network uint32, neighbor entry.IPv6Neighbor) Flow {
-	return newWideFlow(shapeIPv6Neighbor, uint64(network), 0, neighbor.IP, entry.Neighbor{MAC: neighbor.MAC, Owner: neighbor.Owner}.Encode().Value, entry.IPv6{})
+// The wide shapes.
+const (
+	shapeIPv6Neighbor shape = firstWideShape + iota
+	shapeIPv6LocalNeighbor
+	shapeIPv6Route
+	shapeIPv6DomainPrefix
+	shapeIPv6DomainNetwork
+	shapeIPv6RouterInput
+	shapeIPv6RouterOutput
+	shapeIPv6SourceMTU
+	shapeIPv6EqualMTU
+	shapeIPv6CheckedMTU
+	shapeIPv6Physical
+	shapeIPv6Virtual
+	shapeIPv6Rule
+	shapeIPv6Member
+	shapeIPv6Source
+	shapeIPv6Input
+	shapeIPv6SourceMAC
+	shapeIPv6Port
+	shapeIPv6ForeignReceiver
+	shapeIPv6Destination
+	shapeIPv6OwnClaim
+	shapeIPv6Transfer
+)
+
+// The requests for IPv6 packets.
+const (
+	// RequestIPv6Configuration has a router solicitation or a DHCPv6 message.
+	RequestIPv6Configuration Request = 32 + iota
+	// RequestIPv6Solicitation has a neighbor solicitation that the switch cannot pass to one port.
+	RequestIPv6Solicitation
+	// RequestIPv6Router has a packet whose hop limit has expired, or a link-local ping for the router.
+	RequestIPv6Router
+	// RequestIPv6Oversized has a routed packet that is longer than the MTU in RegisterIPv6MTU.
+	RequestIPv6Oversized
+	// RequestIPv6Resolve has a packet for RegisterNeighborIPv6, which has no flow in TableLearned.
+	RequestIPv6Resolve
+	// The next three have a neighbor message: from a local port, from another agent, and from a physical network, whose router advertisements count too.
+	RequestIPv6PortMessage
+	RequestIPv6TunnelMessage
+	RequestIPv6ProviderMessage
+	// requestIPv6Answer marks a packet of the router or the agent, which passes no rules.
+	requestIPv6Answer
+)
+
+var ipv6RequestDescriptions = map[Request]string{
+	RequestIPv6Configuration:   "answers the router solicitation or the DHCPv6 request",
+	RequestIPv6Solicitation:    "answers the neighbor solicitation, or passes it to the ports that may have the address",
+	RequestIPv6Router:          "answers for the router",
+	RequestIPv6Oversized:       "reports the packet's length to the sender",
+	RequestIPv6Resolve:         "resolves the next hop with neighbor discovery",
+	RequestIPv6PortMessage:     "learns from the neighbor message",
+	RequestIPv6TunnelMessage:   "learns from the neighbor message",
+	RequestIPv6ProviderMessage: "learns from the neighbor message",
 }
 
-// NewIPv6Route is NewRoute for an IPv6 prefix.
-func NewIPv6Route(router uint32, route entry.IPv6Route) Flow {
-	rank := 2 * uint64(route.Destination.Length)
-	if route.Connected {
-		rank, route.NextHop = rank+1, entry.IPv6{}
+// Values of FieldICMPv6Type.
+const (
+	ICMPv6Unreachable           = 1
+	ICMPv6EchoRequest           = 128
+	ICMPv6EchoReply             = 129
+	ICMPv6RouterSolicitation    = 133
+	ICMPv6RouterAdvertisement   = 134
+	ICMPv6NeighborSolicitation  = 135
+	ICMPv6NeighborAdvertisement = 136
+	ICMPv6Redirect              = 137
+)
+
+// The multicast groups with flows.
+var (
+	AllNodes       = entry.IPv6{High: 0xff02 << 48, Low: 1}
+	VRRPGroupIPv6  = entry.IPv6{High: 0xff02 << 48, Low: 0x12}
+	allDHCPServers = entry.IPv6{High: 0xff02 << 48, Low: 1<<16 | 2}
+	multicastRange = entry.IPv6Prefix{IP: entry.IPv6{High: 0xff << 56}, Length: 8}
+)
+
+// GetMulticastMAC returns the Ethernet address of group (RFC 2464, section 7).
+func GetMulticastMAC(group entry.IPv6) entry.MAC { return 0x3333<<32 | entry.MAC(uint32(group.Low)) }
+
+// priorityIPv6 takes the packets from all flows of a shared table that match no EtherType.
+const priorityIPv6 = 500
+
+var (
+	matchIPv6         = matchExact(FieldEthType, EthTypeIPv6)
+	matchUnfragmented = matchExact(FieldFragment, 0)
+	matchMulticastMAC = matchMasked(FieldEthDestination, multicastBit, multicastBit)
+	clearNeighborIPv6 = SetWideField{RegisterNeighborIPv6, Bits{}}
+)
+
+// newIPv6Rule returns a flow for the IPv6 packets that satisfy matches.
+func newIPv6Rule(table Table, priority uint16, matches []Match, actions ...Action) Rule {
+	return Rule{table, priority, append([]Match{matchIPv6}, matches...), actions}
+}
+
+func matchIPv6Prefix(field Field, prefix entry.IPv6Prefix, others ...Match) []Match {
+	return appendWidePrefix(slices.Clip(others), field, Bits(prefix.IP), prefix.Length)
+}
+
+// matchICMPv6 holds for no fragment, whose type the switch does not know.
+func matchICMPv6(icmpType uint64, others ...Match) []Match {
+	return append([]Match{matchExact(FieldProtocol, ProtocolICMPv6), matchUnfragmented, matchExact(FieldICMPv6Type, icmpType)}, others...)
+}
+
+// matchDiscovery holds only for a message that a guest would accept (RFC 4861, section 6.1, and RFC 6980).
+// Any other is an ordinary packet, which conntrack finds invalid.
+func matchDiscovery(icmpType uint64, others ...Match) []Match {
+	return append(matchICMPv6(icmpType, matchExact(FieldICMPv6Code, 0), matchExact(FieldTTL, 255)), others...)
+}
+
+// ipv6Feature joins its parts, which share one option.
+var ipv6Feature = func() feature {
+	joined := feature{
+		option:        entry.OptionIPv6,
+		successors:    map[shape][]shape{shapeTunnelDestination: {shapeTunnelDestination, shapeIPv6Tunnel}},
+		templates:     map[shape]template{shapeIPv6Tunnel: expandIPv6Tunnel},
+		wideTemplates: map[shape]wideTemplate{},
+		entries:       map[entry.Kind]entryDeclaration{},
 	}
-	return newWideFlow(shapeIPv6Route, uint64(router), rank, route.Destination.IP, uint64(route.Network), route.NextHop)
+	for _, part := range []*feature{&ipv6PortFeature, &ipv6SecurityFeature, &ipv6DiscoveryFeature, &ipv6RoutingFeature} {
+		joined.staticRules = append(joined.staticRules, part.staticRules...)
+		maps.Copy(joined.wideTemplates, part.wideTemplates)
+		maps.Copy(joined.entries, part.entries)
+	}
+	return joined
+}()
+
+func expandIPv6Tunnel(_, tunnelIP, _ uint64) Rule {
+	return newIPv6Rule(TableClassify, priorityNormal, []Match{matchExact(FieldTunnelDestination, tunnelIP), matchTunnel}, Resubmit{TableTunnelSource})
 }

@@ -25,8 +25,9 @@ var (
 	matchCommitted = matchExact(RegisterPhase, phaseCommitted)
 	// The userspace datapath appends queued fragments, of any zone, to the packets of
 	// any conntrack action. Every such action therefore continues in TableZone.
-	trackActions  = []Action{SetField{RegisterPhase, phaseTracked}, Track{RegisterSlot, TableZone}}
-	commitActions = []Action{SetField{RegisterPhase, phaseCommitted}, CommitMark{Zone: RegisterSlot, Mark: RegisterMark, Table: TableZone}}
+	trackActions   = []Action{SetField{RegisterPhase, phaseTracked}, Track{RegisterSlot, TableZone}}
+	replaceActions = []Action{SetField{RegisterMark, markOwnerless}, SetField{RegisterPhase, phaseReplaced}, CommitMark{Zone: RegisterSlot, Mark: RegisterMark, Table: TableZone, Force: true}}
+	commitActions  = []Action{SetField{RegisterPhase, phaseCommitted}, CommitMark{Zone: RegisterSlot, Mark: RegisterMark, Table: TableZone}}
 )
 
 // isolationRules are the flows that depend on the presence of an entry.Host, but not on its value.
@@ -55,8 +56,7 @@ var isolationRules = append([]Rule{
 
 	// The forced commit turns the entry into the packet's direction, so that the rules
 	// see a new connection. If they deny it, the entry stays ownerless and blocks nothing.
-	{TableReplace, priorityNormal, []Match{matchIPv4, matchExact(RegisterPhase, phaseTracked)},
-		[]Action{SetField{RegisterMark, markOwnerless}, SetField{RegisterPhase, phaseReplaced}, CommitMark{Zone: RegisterSlot, Mark: RegisterMark, Table: TableZone, Force: true}}},
+	{TableReplace, priorityNormal, []Match{matchIPv4, matchExact(RegisterPhase, phaseTracked)}, replaceActions},
 	{TableReplace, priorityNormal, []Match{matchOriginal, matchExact(RegisterPhase, phaseReplaced)}, []Action{Resubmit{TableGroups}}},
 	// An ICMP error never changes the entry of the connection that it quotes.
 	{TableReplace, priorityOverride, []Match{matchRelated}, nil},

@@ -21,13 +21,24 @@ type LearnedKey struct {
 	IP      entry.IP
 	Slot    uint16
 	IsARP   bool
+	// IPv6 replaces IP in the first two types, with VRRPGroupIPv6 in the second.
+	IPv6 entry.IPv6 `json:",omitzero"`
 }
 
 // IsDelivery reports whether k is of the third type.
-func (k LearnedKey) IsDelivery() bool { return k.Slot != 0 && k.IP != VRRPGroup }
+func (k LearnedKey) IsDelivery() bool { return k.Slot != 0 && !k.IsGroup() }
+
+// IsGroup reports whether k is of the second type, whose flow may have no MAC.
+func (k LearnedKey) IsGroup() bool { return k.IP == VRRPGroup || k.IPv6 == VRRPGroupIPv6 }
+
+// IsIPv6 reports whether k has an IPv6 address.
+func (k LearnedKey) IsIPv6() bool { return !k.IPv6.IsZero() }
 
 // NewRule returns the flow with k.
 func (k LearnedKey) NewRule(macs []entry.MAC) Rule {
+	if k.IsIPv6() {
+		return k.newLearnedIPv6Rule(macs)
+	}
 	slot, network := matchExact(RegisterSlot, uint64(k.Slot)), matchExact(RegisterNetwork, uint64(k.Network))
 	matches, next := []Match{matchExact(RegisterNeighborIP, uint64(k.IP)), matchExact(learnedDelivering, 0), network}, []Action{Resubmit{TableResolved}}
 	if k.IsARP {
@@ -47,7 +58,9 @@ func (k LearnedKey) NewRule(macs []entry.MAC) Rule {
 
 // ParseLearned is the inverse of LearnedKey.NewRule.
 func ParseLearned(rule Rule) (key LearnedKey, macs []entry.MAC) {
+	var values Values
 	for _, match := range rule.Matches {
+		values.Set(match.Field, match.Value)
 		switch match.Field {
 		case RegisterNetwork:
 			key.Network = uint32(match.Value.Low)
@@ -56,6 +69,9 @@ func ParseLearned(rule Rule) (key LearnedKey, macs []entry.MAC) {
 		case RegisterNeighborIP, FieldDestinationIP, FieldARPTargetIP:
 			key.IP, key.IsARP = entry.IP(match.Value.Low), match.Field == FieldARPTargetIP
 		}
+	}
+	if values[FieldEthType].Low == EthTypeIPv6 {
+		key.IPv6 = entry.IPv6(values.Get(RegisterNeighborIPv6))
 	}
 	for _, action := range rule.Actions {
 		if set, isSet := action.(SetField); isSet && set.Field == FieldEthDestination {

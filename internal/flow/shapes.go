@@ -92,6 +92,7 @@ const (
 	shapeDHCPBroadcast
 	shapeDHCPUnicast
 	shapeSubnetRoute
+	shapeIPv6Tunnel
 	shapeSourceMTU
 	shapeEqualMTU
 	shapeCheckedMTU
@@ -150,12 +151,7 @@ const (
 	shapeDomainTenant
 )
 
-// The wide shapes. Those from wideShapeLimit on are in unpacked_flags.go.
-const (
-	shapeIPv6Neighbor shape = firstWideShape + iota
-	shapeIPv6Route
-)
-
+// The wide shapes are in feature_ipv6.go. Those from wideShapeLimit on are in unpacked_flags.go.
 const firstWideShape, wideShapeLimit shape = 160, 232
 
 const shapeShift = 56
@@ -250,6 +246,12 @@ func appendResolution(flows []Flow, network uint32, neighbor entry.Neighbor) []F
 // GetNeighbor is the inverse of NewNeighbor.
 func (f Flow) GetNeighbor() (network uint32, neighbor entry.Neighbor, found bool) {
 	return uint32(f.Key[0]), entry.Entry{Key: f.Key[1], Value: f.Value}.Neighbor(), f.Key.getShape() == shapeNeighbor
+}
+
+// IsNeighbor reports whether GetNeighbor or GetIPv6Neighbor finds one.
+func (f Flow) IsNeighbor() bool {
+	kind := f.Key.getShape()
+	return kind == shapeNeighbor || kind == shapeIPv6Neighbor && f.Key[1] == rankFixed
 }
 
 // NewRouterInput passes packets for an interface's MAC to router.
@@ -392,15 +394,9 @@ func (f Flow) expandShape(kind shape) Rule {
 	case shapeRoute:
 		return expandRoute(scope, entry.Entry{Key: operands, Value: value}.Route())
 	case shapeRule:
-		entryValue, group := unpackWords(scope)
-		rule := entry.Entry{Key: operands, Value: entryValue}.Rule()
-		rule.RemoteGroup = uint32(value)
-		return expandRule(group, rule)
+		return expandRuleShape(scope, operands, value)
 	case shapeMember:
-		table, ip := unpackWords(operands &^ providerMemberBit)
-		member := entry.Entry{Key: ip, Value: scope}.Member()
-		member.IsInProvider = operands&providerMemberBit != 0
-		return expandMember(Table(table), uint32(value), member)
+		return expandMemberShape(scope, operands, value)
 	case shapeConjunction:
 		index, group := unpackWords(scope)
 		return Rule{Table(operands), priorityConjunctionBase + uint16(index),
@@ -448,6 +444,20 @@ func expandRoute(router uint64, route entry.Route) Rule {
 		appendPrefix([]Match{matchIPv4, matchExact(RegisterRouter, router)},
 			FieldDestinationIP, uint64(route.Destination.IP), route.Destination.Length),
 		[]Action{DecrementTTL{}, SetField{RegisterNetwork, uint64(route.Network)}, loadNextHop, Resubmit{TableNeighbors}}}
+}
+
+func expandMemberShape(scope, operands, value uint64) Rule {
+	table, ip := unpackWords(operands &^ providerMemberBit)
+	member := entry.Entry{Key: ip, Value: scope}.Member()
+	member.IsInProvider = operands&providerMemberBit != 0
+	return expandMember(Table(table), uint32(value), member)
+}
+
+func expandRuleShape(scope, operands, value uint64) Rule {
+	entryValue, group := unpackWords(scope)
+	rule := entry.Entry{Key: operands, Value: entryValue}.Rule()
+	rule.RemoteGroup = uint32(value)
+	return expandRule(group, rule)
 }
 
 func expandMember(table Table, group uint32, member entry.Member) Rule {

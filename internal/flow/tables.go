@@ -1,5 +1,7 @@
 package flow
 
+import "cmp"
+
 // Table is an OpenFlow table number.
 type Table uint8
 
@@ -65,8 +67,10 @@ const (
 	TableGatewayRouting  Table = 59
 )
 
-var tableDescriptions = map[Table]struct{ name, dropReason string }{
-	TableClassify:       {"classify", "the input port is not bound to a port, or the tunnel packet is not IPv4 or not for this hypervisor's tunnel IP"},
+type tableDescription struct{ name, dropReason string }
+
+var tableDescriptions = map[Table]tableDescription{
+	TableClassify:       {"classify", "the input port is not bound to a port, or the tunnel packet is not IP or not for this hypervisor's tunnel IP"},
 	TableTunnelSource:   {"tunnel source", "no registered hypervisor has the tunnel packet's source IP"},
 	TablePortSecurity:   {"port security", "the packet is not untagged IPv4 or an ARP request for another address, from the port's MAC and one of its IPs"},
 	TableInnerTag:       {"inner tag", "the frame has a second VLAN tag after one with ID 0"},
@@ -99,7 +103,7 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 	TableOutput:         {"output", "the destination port has no local interface, or is the sender of an unrouted packet"},
 	TableInputMark:      {"input mark", "the agent has not marked the input interface"},
 	TableOutputMark:     {"output mark", "the agent has not marked the output interface, or the port is the sender of an unrouted packet"},
-	TableProviderInput:  {"provider input", "the frame from the physical network is neither IPv4 nor ARP"},
+	TableProviderInput:  {"provider input", "the frame from the physical network is neither IP nor ARP, or is multicast"},
 	TableOutbound:       {"floating IP: outbound", "the destination is outside the provider network, which has no dhcp.gateway, or is in 240.0.0.0/4"},
 	TableInbound:        {"floating IP: inbound", "the source is in a CIDR of the floating IP's routing domain, or is not routable"},
 	TableLearned:        {"learned addresses", "the address has not been learned"},
@@ -124,10 +128,14 @@ var tableDescriptions = map[Table]struct{ name, dropReason string }{
 }
 
 // Name returns the table's purpose in a few words.
-func (t Table) Name() string { return tableDescriptions[t].name }
+func (t Table) Name() string { return t.describe().name }
 
 // DropReason says why the table drops a packet.
-func (t Table) DropReason() string { return tableDescriptions[t].dropReason }
+func (t Table) DropReason() string { return t.describe().dropReason }
+
+func (t Table) describe() tableDescription {
+	return cmp.Or(tableDescriptions[t], ipv6TableDescriptions[t])
+}
 
 // The uses of the pipeline fields.
 const (

@@ -12,10 +12,7 @@ import (
 // of earlier feature versions. The checks that concern both families read a list in the API's order, as netip values.
 
 // isIPv6Text reports whether text can only be meant as an IPv6 address or prefix.
-func isIPv6Text(text string) bool { return isIPv6Enabled && strings.IndexByte(text, ':') >= 0 }
-
-// isIPv6Enabled keeps IPv6 out of the intent while the switches cannot forward it.
-const isIPv6Enabled = false
+func isIPv6Text(text string) bool { return strings.IndexByte(text, ':') >= 0 }
 
 // IPv6List has the IPv6 elements of a list of the API.
 type IPv6List[T comparable] struct {

@@ -2,9 +2,11 @@ package intent_test
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 )
@@ -77,6 +79,11 @@ func (m model) keepsProviders(next model) bool {
 	return true
 }
 
+// selectFamily returns the addresses or prefixes of texts that have the family of example.
+func selectFamily(texts []string, example string) []string {
+	return slices.DeleteFunc(slices.Clone(texts), func(text string) bool { return strings.Contains(text, ":") != strings.Contains(example, ":") })
+}
+
 // containsAddress excludes the first and last address of each CIDR. The generator has no /31 or /32.
 func containsAddress(cidrs []string, address string) bool {
 	return slices.ContainsFunc(cidrs, func(cidr string) bool {
@@ -141,9 +148,10 @@ func (m model) isValid() bool {
 			claim(floating.Network, floating.Ip)
 			check(m.isProvider(floating.Network) && containsAddress(getCIDRs(floating.Network), floating.Ip))
 			check(!isNextHop(floating.Network, floating.Ip))
-			check(floating.Port == "" || len(port.GetIps()) > 0)
-			if len(port.GetIps()) > 0 {
-				portIP := cmp.Or(floating.PortIp, port.Ips[0])
+			ips := selectFamily(port.GetIps(), floating.Ip)
+			check(floating.Port == "" || len(ips) > 0)
+			if len(ips) > 0 {
+				portIP := cmp.Or(floating.PortIp, ips[0])
 				claim(port.Id, portIP)
 				check(slices.Contains(port.Ips, portIP) && !m.isProvider(port.Network))
 			}
@@ -167,7 +175,7 @@ func (m model) isValid() bool {
 				check(m.mayNameGroup(tenant, group))
 			}
 		case *holdfastv1.Resource_Router:
-			var cidrs, networks []string
+			var cidrs, networks, families []string
 			for _, attachment := range kind.Router.Interfaces {
 				claim(attachment.Network, attachment.Ip)
 				check(!m.isProvider(attachment.Network))
@@ -175,7 +183,10 @@ func (m model) isValid() bool {
 				if !slices.Contains(networks, attachment.Network) {
 					claim(attachment.Network, attachment.Mac)
 					claim(attachment.Network, "router")
-					networks, cidrs = append(networks, attachment.Network), append(cidrs, getCIDRs(attachment.Network)...)
+					networks = append(networks, attachment.Network)
+				}
+				if family := fmt.Sprint(attachment.Network, strings.Contains(attachment.Ip, ":")); !slices.Contains(families, family) {
+					families, cidrs = append(families, family), append(cidrs, selectFamily(getCIDRs(attachment.Network), attachment.Ip)...)
 				}
 			}
 			for i, cidr := range cidrs {

@@ -33,7 +33,7 @@ func (p *parser) parseRuleFamily(source *holdfastv1.SecurityRule, rule *Security
 	if source.IpVersion != 0 {
 		p.beginExtensionOf(FeatureVersion5, "ip_version", source.IpVersion)
 		p.canonical.writeNumber(source.IpVersion)
-		if rule.IPVersion = uint8(source.IpVersion); source.IpVersion != 4 && (source.IpVersion != 6 || !isIPv6Enabled) {
+		if rule.IPVersion = uint8(source.IpVersion); source.IpVersion != 4 && source.IpVersion != 6 {
 			p.rejectValue(field{name: "ip_version"}, source.IpVersion, "must be 4 or 6")
 		}
 	}

@@ -72,7 +72,7 @@ func TestInvalidServiceFieldsAreNamed(t *testing.T) {
 		`migration_target "hv": needs a port that is bound to another`:                          &holdfastv1.Port{Id: "p", Network: "net", Mac: "02:00:00:00:00:02", MigrationTarget: "hv"},
 		`migration_target "absent": the hypervisor does not exist`:                              &holdfastv1.Port{Id: "p", Network: "net", Mac: "02:00:00:00:00:02", Hypervisor: "hv", MigrationTarget: "absent"},
 		`port_security_disabled "true": must not be set together`:                               newPairPort(true, "10.0.0.9/32"),
-		`allowed_address_pairs[0].cidr "::/0": IPv6 is not supported`:                           newPairPort(false, "::/0"),
+		`allowed_address_pairs[0].cidr "ff02::/16": is in the multicast range`:                  newPairPort(false, "ff02::/16"),
 		`allowed_address_pairs[1].cidr "10.0.0.9/32": is listed twice`:                          newPairPort(false, "10.0.0.9/32", "10.0.0.9/32"),
 		`provider.vlan "4095": must be at most 4094`:                                            newProviderNetwork("other", 4095),
 		`provider.vlan "7": is already used on physical network "physical" by network "public"`: newProviderNetwork("other", 7),

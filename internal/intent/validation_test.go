@@ -52,7 +52,7 @@ func TestInvalidArguments(t *testing.T) {
 		{`hypervisor: {id: h, tunnel_ip: 0.0.0.0}`, `hypervisor "h": tunnel_ip "0.0.0.0": must be a nonzero unicast`},
 		{`hypervisor: {id: h, tunnel_ip: 224.0.0.1}`, `hypervisor "h": tunnel_ip "224.0.0.1": must be a nonzero unicast`},
 		{`network: {id: x, tenant: t, cidrs: [10.0.0.0/33]}`, `network "x": cidrs[0] "10.0.0.0/33": must be an IPv4 prefix`},
-		{`network: {id: x, tenant: t, cidrs: ["fd00::/64"]}`, `network "x": cidrs[0] "fd00::/64": IPv6 is not supported`},
+		{`network: {id: x, tenant: t, cidrs: ["fe80::/64"]}`, `network "x": cidrs[0] "fe80::/64": is in the link-local range`},
 		{`network: {id: x, tenant: t, cidrs: [10.0.0.5/24]}`, `network "x": cidrs[0] "10.0.0.5/24": has host bits set; the prefix is 10.0.0.0/24`},
 		{`network: {id: x, tenant: t, cidrs: [10.0.1.0/24, 10.0.0.0/8]}`, `network "x": cidrs[1] "10.0.0.0/8": overlaps 10.0.1.0/24`},
 		{`port: {id: c, mac: "02:00:00:00:00:0c"}`, `port "c": network "": is required`},

@@ -6,8 +6,12 @@ import "github.com/nalora-cloud/holdfast/internal/entry"
 
 // addIPv6Neighbors complements addPort: a neighbor says whether its port is bound, and a link-local address follows the guest's MAC.
 func (m *viewMeter) addIPv6Neighbors(port, other *Port, side side) {
-	if port.IPv6 != nil && other != nil && ((port.Hypervisor == 0) != (other.Hypervisor == 0) || port.InterfaceMAC != other.InterfaceMAC) {
+	switch {
+	case port.IPv6 == nil || other == nil:
+	case !port.HasPublicAddresses() && (port.Hypervisor == 0) != (other.Hypervisor == 0):
 		m.addEntries(entry.PartitionNetwork, port.Network, side, port.countIPv6Neighbors())
+	case port.HasPublicAddresses() && port.InterfaceMAC != other.InterfaceMAC:
+		m.addEntries(entry.PartitionPublicAddresses, port.Network, side, 1)
 	}
 }
 

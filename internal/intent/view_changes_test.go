@@ -13,7 +13,7 @@ import (
 )
 
 // computeSharedView omits what the budget of view changes counts separately or leaves to the work budget.
-func computeSharedView(snapshot *intent.Snapshot, hypervisor string) map[[2]uint64]uint64 {
+func computeSharedView(snapshot *intent.Snapshot, hypervisor string, interner *entry.Interner) map[[2]uint64]uint64 {
 	values := map[[2]uint64]uint64{}
 	var ports []*intent.Port
 	if registered := snapshot.FindResource(intent.KindHypervisor, hypervisor); registered != nil {
@@ -25,7 +25,8 @@ func computeSharedView(snapshot *intent.Snapshot, hypervisor string) map[[2]uint
 			continue // Only a floating IP needs it.
 		}
 		if kind := record.Partition.Kind(); kind != entry.PartitionLocalPorts && kind != entry.PartitionTunnelPeers {
-			values[[2]uint64{uint64(record.Partition), record.Key}] = record.Value
+			key, value := interner.Intern(record.Entry)
+			values[[2]uint64{uint64(record.Partition), key}] = value
 		}
 	}
 	return values
@@ -41,8 +42,9 @@ func TestViewChangesCoverTheDifferenceOfAllViews(t *testing.T) {
 			measuredAdded, measuredRemoved, bound := state.MeasureLastViewChanges()
 			added, removed := 0, 0
 			for _, hypervisor := range intenttest.ListHypervisors() {
-				old := computeSharedView(before, hypervisor)
-				for key, value := range computeSharedView(state.Peek(), hypervisor) {
+				interner := new(entry.Interner)
+				old := computeSharedView(before, hypervisor, interner)
+				for key, value := range computeSharedView(state.Peek(), hypervisor, interner) {
 					if oldValue, found := old[key]; !found || oldValue != value {
 						added++
 					}

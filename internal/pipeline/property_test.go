@@ -36,6 +36,7 @@ func generateViews(t *testing.T, seed uint64) map[string][][]entry.Record {
 		if index == historyLength-1 {
 			require.Nil(t, intenttest.Apply(state, intenttest.NewAliasRequest()).Result.Error)
 			require.Nil(t, intenttest.Apply(state, intenttest.NewMixedRouterRequest()).Result.Error)
+			intenttest.Apply(state, intenttest.NewIPv6Request()) // It needs feature version 5.
 		}
 		snapshot := state.Snapshot()
 		for _, hypervisor := range intenttest.ListHypervisors() {

@@ -19,7 +19,7 @@ type conntrack map[connectionKey]connection
 
 // findConnection returns the connection that a packet with tuple belongs to.
 func (c conntrack) findConnection(zone uint16, tuple Tuple, icmp ICMPKind) (key connectionKey, reply, found bool) {
-	isICMP := tuple.Protocol == flow.ProtocolICMP
+	isICMP := tuple.isICMP()
 	forward, backward := connectionKey{zone, tuple}, connectionKey{zone, tuple.reverse()}
 	if _, found := c[forward]; found && (!isICMP || icmp != EchoReply) {
 		return forward, false, true
@@ -32,13 +32,13 @@ func (c conntrack) findConnection(zone uint16, tuple Tuple, icmp ICMPKind) (key 
 
 // trackPacket returns the ct_state of packet and its connection's original tuple.
 func (c conntrack) trackPacket(zone uint16, packet Packet) (state uint64, original Tuple) {
-	isICMP := packet.Protocol == flow.ProtocolICMP
+	isICMP := packet.isICMP()
 	isError := isICMP && packet.ICMP == ICMPError
 	tuple := packet.Tuple
 	if isError {
 		// An error travels against the packet that it quotes, to that packet's source.
 		tuple = packet.Quoted.reverse()
-		if tuple.DestinationIP != packet.DestinationIP {
+		if tuple.DestinationIP != packet.DestinationIP || tuple.DestinationIPv6 != packet.DestinationIPv6 {
 			return flow.StateTracked | flow.StateInvalid, Tuple{}
 		}
 	}

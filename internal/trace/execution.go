@@ -13,7 +13,9 @@ type execution struct {
 	lookupCount int
 	// packet has the headers from before the current flow.
 	packet Packet
-	result Result
+	// inputICMP is that of the packet as it has arrived.
+	inputICMP ICMPKind
+	result    Result
 }
 
 // executeTables follows the packet from table until a flow does not end in another table.
@@ -120,7 +122,10 @@ func (e *execution) setConntrackFields(zone uint16, state uint64, original Tuple
 	e.fields[flow.FieldConntrackProtocol].Low = uint64(original.Protocol)
 	e.fields[flow.FieldConntrackDestinationPort].Low = uint64(original.DestinationPort)
 	e.fields[flow.FieldConntrackSourcePort].Low = uint64(original.SourcePort)
-	if original.Protocol == flow.ProtocolICMP {
+	e.fields[flow.FieldConntrackSourceIPv6], e.fields[flow.FieldConntrackDestinationIPv6] = flow.Bits(original.SourceIPv6), flow.Bits(original.DestinationIPv6)
+	if original.isICMP() && original.IsIPv6() {
+		e.fields[flow.FieldConntrackSourcePort].Low = flow.ICMPv6EchoRequest
+	} else if original.isICMP() {
 		e.fields[flow.FieldConntrackSourcePort].Low = flow.ICMPEchoRequest
 	}
 }

@@ -95,7 +95,15 @@ func (e *Explainer) describeRecord(record entry.Record) string {
 		}
 		return fmt.Sprintf("%s: route %s %s in %s", e.formatResource("router", number), route.Destination, nextHop, network(route.Network))
 	case entry.KindRule:
-		return fmt.Sprintf("%s: %s", group(number), e.describeRule(record.Rule()))
+		rule := record.Rule()
+		return fmt.Sprintf("%s: %s", group(number), e.describeRule(rule, rule.Protocol.GetName(rule.Detail), rule.RemoteCIDR.String()))
+	case entry.KindIPv6Rule:
+		rule := record.IPv6Rule()
+		return fmt.Sprintf("%s: %s (IPv6)", group(number), e.describeRule(rule.Rule, rule.Protocol.GetIPv6Name(rule.Detail), rule.RemotePrefix.String()))
+	case entry.KindIPv6Member:
+		return fmt.Sprintf("%s: %s is a member", group(number), record.IPv6Member().IP)
+	case entry.KindIPv6Route:
+		return e.formatResource("router", number) + ": " + flow.DescribeDeclared(record, flow.Names{Network: network, Port: port})
 	case entry.KindConjunction:
 		return group(number) + ": a rule names it as remote_group, and the remote IP is a member"
 	case entry.KindMember:
@@ -127,12 +135,12 @@ func (e *Explainer) describeRecord(record entry.Record) string {
 	return cmp.Or(flow.DescribeDeclared(record, flow.Names{Network: network, Router: router, Port: port}), fmt.Sprintf("entry of the unknown kind %d", record.Kind()))
 }
 
-func (e *Explainer) describeRule(rule entry.Rule) string {
+// describeRule takes the name of the rule's protocol as service, and its prefix as remote.
+func (e *Explainer) describeRule(rule entry.Rule, service, remote string) string {
 	direction, preposition := "ingress", "from"
 	if rule.Egress {
 		direction, preposition = "egress", "to"
 	}
-	service := rule.Protocol.GetName(rule.Detail)
 	if rule.Protocol == entry.ProtocolNumbered {
 		service = "protocol " + service
 	}
@@ -149,7 +157,6 @@ func (e *Explainer) describeRule(rule entry.Rule) string {
 			service += "-" + strconv.Itoa(int(last))
 		}
 	}
-	remote := rule.RemoteCIDR.String()
 	if rule.RemoteGroup != 0 {
 		remote = e.formatResource("security_group", rule.RemoteGroup)
 	}

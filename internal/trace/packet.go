@@ -2,6 +2,7 @@ package trace
 
 import (
 	"fmt"
+	"net/netip"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -12,10 +13,41 @@ type Tuple struct {
 	SourceIP, DestinationIP     entry.IP
 	Protocol                    uint8
 	SourcePort, DestinationPort uint16
+	// These replace the IPs in an IPv6 connection.
+	SourceIPv6, DestinationIPv6 entry.IPv6
 }
 
 func (t Tuple) reverse() Tuple {
-	return Tuple{t.DestinationIP, t.SourceIP, t.Protocol, t.DestinationPort, t.SourcePort}
+	return Tuple{t.DestinationIP, t.SourceIP, t.Protocol, t.DestinationPort, t.SourcePort, t.DestinationIPv6, t.SourceIPv6}
+}
+
+// WithAddresses returns t with two addresses of one family.
+func (t Tuple) WithAddresses(source, destination netip.Addr) Tuple {
+	if source.Is4() {
+		t.SourceIP, t.DestinationIP = entry.NewIP(source), entry.NewIP(destination)
+	} else {
+		t.SourceIPv6, t.DestinationIPv6 = entry.NewIPv6(source), entry.NewIPv6(destination)
+	}
+	return t
+}
+
+// GetAddresses is the inverse of WithAddresses.
+func (t Tuple) GetAddresses() (source, destination netip.Addr) {
+	if t.IsIPv6() {
+		return t.SourceIPv6.Addr(), t.DestinationIPv6.Addr()
+	}
+	return t.SourceIP.Addr(), t.DestinationIP.Addr()
+}
+
+// IsIPv6 reports whether t has IPv6 addresses.
+func (t Tuple) IsIPv6() bool { return !t.SourceIPv6.IsZero() || !t.DestinationIPv6.IsZero() }
+
+// isICMP reports whether the protocol is the ICMP of t's family.
+func (t Tuple) isICMP() bool {
+	if t.IsIPv6() {
+		return t.Protocol == flow.ProtocolICMPv6
+	}
+	return t.Protocol == flow.ProtocolICMP
 }
 
 // ICMPKind is the role of an ICMP packet in connection tracking.
@@ -33,6 +65,8 @@ var icmpTypes = [...]uint64{EchoRequest: flow.ICMPEchoRequest, EchoReply: flow.I
 
 // icmpCodes makes an ICMPError a "port unreachable".
 var icmpCodes = [len(icmpTypes)]uint64{ICMPError: 3}
+
+var icmpv6Types = [...]uint64{EchoRequest: flow.ICMPv6EchoRequest, EchoReply: flow.ICMPv6EchoReply, ICMPError: flow.ICMPv6Unreachable}
 
 // Packet is the headers of an Ethernet frame.
 type Packet struct {
@@ -56,9 +90,13 @@ const (
 	broadcastMAC = 1<<48 - 1
 )
 
-// NewIPPacket returns an IPv4 packet with TTL 64. An ICMP packet is an echo request.
+// NewIPPacket returns a packet of the family of tuple, with TTL 64. An ICMP packet is an echo request.
 func NewIPPacket(sourceMAC, destinationMAC entry.MAC, tuple Tuple) Packet {
-	return Packet{SourceMAC: sourceMAC, DestinationMAC: destinationMAC, EthType: flow.EthTypeIPv4, Tuple: tuple, TTL: defaultTTL}
+	packet := Packet{SourceMAC: sourceMAC, DestinationMAC: destinationMAC, EthType: flow.EthTypeIPv4, Tuple: tuple, TTL: defaultTTL}
+	if tuple.IsIPv6() {
+		packet.EthType = flow.EthTypeIPv6
+	}
+	return packet
 }
 
 // NewARPRequest returns a broadcast ARP request for targetIP.
@@ -70,10 +108,10 @@ func NewARPRequest(senderMAC entry.MAC, senderIP, targetIP entry.IP) Packet {
 	}
 }
 
-// NewReply returns the answer of the receiver of the delivered IPv4 packet p.
+// NewReply returns the answer of the receiver of the delivered IP packet p.
 func (p Packet) NewReply() Packet {
 	reply := NewIPPacket(p.DestinationMAC, p.SourceMAC, p.reverse())
-	if p.Protocol == flow.ProtocolICMP {
+	if p.isICMP() {
 		reply.ICMP = EchoReply
 	}
 	return reply
@@ -81,18 +119,19 @@ func (p Packet) NewReply() Packet {
 
 func (p Packet) String() string {
 	frame := fmt.Sprintf("%s > %s", p.SourceMAC, p.DestinationMAC)
+	source, destination := p.GetAddresses()
 	switch {
 	case p.EthType == flow.EthTypeARP && p.ARPOperation == flow.ARPReply:
 		return fmt.Sprintf("%s, ARP reply: %s is at %s", frame, p.SourceIP, p.ARPSenderMAC)
 	case p.EthType == flow.EthTypeARP:
 		return fmt.Sprintf("%s, ARP request for %s from %s", frame, p.DestinationIP, p.SourceIP)
-	case p.EthType != flow.EthTypeIPv4:
+	case p.EthType != flow.EthTypeIPv4 && p.EthType != flow.EthTypeIPv6:
 		return fmt.Sprintf("%s, EtherType %#04x", frame, p.EthType)
 	case p.Protocol == flow.ProtocolTCP || p.Protocol == flow.ProtocolUDP || p.Protocol == flow.ProtocolSCTP:
-		return fmt.Sprintf("%s, %s %s:%d > %s:%d, TTL %d", frame, formatProtocol(p.Protocol),
-			p.SourceIP, p.SourcePort, p.DestinationIP, p.DestinationPort, p.TTL)
+		return fmt.Sprintf("%s, %s %s > %s, TTL %d", frame, formatProtocol(p.Protocol),
+			netip.AddrPortFrom(source, p.SourcePort), netip.AddrPortFrom(destination, p.DestinationPort), p.TTL)
 	}
-	return fmt.Sprintf("%s, %s %s > %s, TTL %d", frame, formatProtocol(p.Protocol), p.SourceIP, p.DestinationIP, p.TTL)
+	return fmt.Sprintf("%s, %s %s > %s, TTL %d", frame, formatProtocol(p.Protocol), source, destination, p.TTL)
 }
 
 func formatProtocol(protocol uint8) string {
@@ -103,6 +142,8 @@ func formatProtocol(protocol uint8) string {
 		return "udp"
 	case flow.ProtocolICMP:
 		return "icmp"
+	case flow.ProtocolICMPv6:
+		return entry.ICMPv6Name
 	case flow.ProtocolSCTP:
 		return "sctp"
 	}
@@ -119,7 +160,9 @@ func (p Packet) parseFields() flow.Values {
 		fields[flow.FieldVLAN].Low = flow.VLANPresent | uint64(p.VLANID)
 	}
 	switch p.EthType {
-	case flow.EthTypeIPv4:
+	case flow.EthTypeIPv4, flow.EthTypeIPv6:
+		fields[flow.FieldSourceIPv6], fields[flow.FieldDestinationIPv6] = flow.Bits(p.SourceIPv6), flow.Bits(p.DestinationIPv6)
+		fields[flow.FieldICMPv6Type].Low = icmpv6Types[p.ICMP]
 		fields[flow.FieldSourceIP].Low = uint64(p.SourceIP)
 		fields[flow.FieldDestinationIP].Low = uint64(p.DestinationIP)
 		fields[flow.FieldTTL].Low = uint64(p.TTL)
@@ -144,11 +187,12 @@ func (p Packet) applyFields(fields *flow.Values) Packet {
 	p.DestinationMAC = entry.MAC(fields[flow.FieldEthDestination].Low)
 	p.HasVLAN, p.VLANID = fields[flow.FieldVLAN].Low != 0, uint16(fields[flow.FieldVLAN].Low&^flow.VLANPresent)
 	switch p.EthType {
-	case flow.EthTypeIPv4:
+	case flow.EthTypeIPv4, flow.EthTypeIPv6:
+		p.SourceIPv6, p.DestinationIPv6 = entry.IPv6(fields[flow.FieldSourceIPv6]), entry.IPv6(fields[flow.FieldDestinationIPv6])
 		p.SourceIP = entry.IP(fields[flow.FieldSourceIP].Low)
 		p.DestinationIP = entry.IP(fields[flow.FieldDestinationIP].Low)
 		p.TTL = uint8(fields[flow.FieldTTL].Low)
-		if fields[flow.FieldICMPType].Low == flow.ICMPEchoReply {
+		if fields[flow.FieldICMPType].Low == flow.ICMPEchoReply || fields[flow.FieldICMPv6Type].Low == flow.ICMPv6EchoReply {
 			p.ICMP = EchoReply
 		}
 	case flow.EthTypeARP:

@@ -117,7 +117,7 @@ func (s *Switch) ReceiveFromTunnel(tunnel Tunnel, packet Packet) Result {
 }
 
 func (s *Switch) processPacket(port uint32, tunnel Tunnel, packet Packet) Result {
-	e := execution{Switch: s, fields: packet.parseFields(), packet: packet}
+	e := execution{Switch: s, fields: packet.parseFields(), packet: packet, inputICMP: packet.ICMP}
 	e.fields[flow.FieldInPort].Low, e.fields[flow.FieldTunnelID].Low = uint64(port), uint64(tunnel.VNI)
 	e.fields[flow.FieldTunnelSource].Low, e.fields[flow.FieldTunnelDestination].Low = uint64(tunnel.SourceIP), uint64(tunnel.TunnelIP)
 	e.executeTables(flow.TableClassify, false)
@@ -147,7 +147,7 @@ func (e *execution) recordOutput(port uint32) {
 	case port == flow.PortTunnel:
 		result.Verdict = Tunneled
 		result.Tunnel = Tunnel{entry.IP(fields[flow.FieldTunnelSource].Low), entry.IP(fields[flow.FieldTunnelDestination].Low), uint32(fields[flow.FieldTunnelID].Low)}
-	case result.Packet.ARPOperation != e.packet.ARPOperation || result.Packet.ICMP != e.packet.ICMP:
+	case result.Packet.ARPOperation != e.packet.ARPOperation || result.Packet.ICMP != e.inputICMP:
 		result.Verdict = Answered
 	case port == flow.PortMetadata:
 		result.Verdict = Proxied

@@ -43,8 +43,12 @@ func (c *derivation) addIPv6Router(partition entry.PartitionID, router *intent.R
 
 // addIPv6Port adds the entries of port that are not local.
 func (c *derivation) addIPv6Port(network entry.PartitionID, port *intent.Port) {
-	for _, ip := range port.ListIPv6Neighbors() {
-		c.addEntry(network, entry.IPv6Neighbor{IP: ip, MAC: port.MAC, Owner: c.computeOwner(port), Tenant: port.Tenant, IsFixed: port.Hypervisor != 0}.Encode())
+	partition, neighbor := network, entry.IPv6Neighbor{MAC: port.MAC, Owner: c.computeOwner(port), Tenant: port.Tenant, IsFixed: port.Hypervisor != 0}
+	if port.HasPublicAddresses() {
+		partition, neighbor.Owner, neighbor.IsFixed = entry.NewPartitionID(entry.PartitionPublicAddresses, port.Network), 0, true
+	}
+	for _, neighbor.IP = range port.ListIPv6Neighbors() {
+		c.addEntry(partition, neighbor.Encode())
 	}
 	for index, prefix := range port.ListIPv6VirtualPrefixes() {
 		c.addEntry(network, entry.IPv6VirtualPrefix{Prefix: prefix, Tenant: cmp.Or(port.NetworkTenant, port.Tenant)}.Encode())
@@ -59,7 +63,11 @@ func (c *derivation) addIPv6Port(network entry.PartitionID, port *intent.Port) {
 }
 
 func (c *derivation) addLocalIPv6Port(local entry.PartitionID, port *intent.Port, slot uint16) {
-	c.addEntry(local, entry.IPv6Port{Slot: slot, MAC: port.MAC, IsUnfiltered: port.IsSecurityDisabled, IsForeign: port.IsRestricted()}.Encode())
+	enabled := entry.IPv6Port{Slot: slot, MAC: port.MAC, IsUnfiltered: port.IsSecurityDisabled, IsForeign: port.IsRestricted()}
+	if local.Number() == port.Target.Hypervisor {
+		enabled.ArrivalNetwork = port.Network
+	}
+	c.addEntry(local, enabled.Encode())
 	pairs := port.IPv6.Pairs.Items
 	source := entry.IPv6Source{Slot: slot, SelectsMAC: port.IsRestricted() || slices.ContainsFunc(pairs, func(pair intent.IPv6Pair) bool { return cmp.Or(pair.MAC, port.MAC) != port.MAC })}
 	addSource := func(prefix entry.IPv6Prefix, mac entry.MAC) {
@@ -69,6 +77,9 @@ func (c *derivation) addLocalIPv6Port(local entry.PartitionID, port *intent.Port
 	}
 	for _, ip := range port.ListIPv6Neighbors() {
 		addSource(ip.AsPrefix(), port.GetInterfaceMAC())
+		if port.HasPublicAddresses() {
+			c.addEntry(local, entry.IPv6LocalNeighbor{Slot: slot, Network: port.Network, IP: ip, MAC: port.MAC, Owner: c.computeOwner(port)}.Encode())
+		}
 	}
 	source.IsPair = true
 	for _, pair := range pairs {

@@ -20,7 +20,7 @@ import (
 func requireComputedView(t *testing.T, expected, actual []entry.Record) {
 	t.Helper()
 	slices.SortFunc(actual, func(a, b entry.Record) int {
-		return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Key, b.Key))
+		return cmp.Or(cmp.Compare(a.Partition, b.Partition), a.CompareKey(b.Entry))
 	})
 	if !slices.Equal(expected, actual) {
 		require.Equal(t, expected, actual)
@@ -56,6 +56,10 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 						continue
 					}
 					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(intent.FeatureVersion5)).Changes, &update)
+				case 597:
+					view.DeriveUpdate(intenttest.Apply(state, intenttest.NewMixedRouterRequest()).Changes, &update)
+				case 598:
+					view.DeriveUpdate(intenttest.Apply(state, intenttest.NewIPv6Request()).Changes, &update)
 				case 599:
 					view.DeriveUpdate(intenttest.Apply(state, intenttest.NewAliasRequest()).Changes, &update)
 				default:

@@ -30,12 +30,13 @@ type modelAgent struct {
 	// taken is the result of the last TakeChanges, which the agent has not applied yet.
 	taken      view.Changes
 	patchCount int
+	interner   entry.Interner
 }
 
 func (a *modelAgent) getRecords() (records []entry.Record) {
 	for id, entries := range a.partitions {
 		for key, value := range entries {
-			records = append(records, entry.Record{Partition: id, Entry: entry.Entry{Key: key, Value: value}})
+			records = append(records, entry.Record{Partition: id, Entry: a.interner.Resolve(key, value)})
 		}
 	}
 	return records
@@ -65,11 +66,16 @@ func (a *modelAgent) applyChanges(t *testing.T, changes view.Changes, previous m
 				lastKept = block.Partition
 			case entry.OperationPut:
 				for index := range block.Count {
-					entries[block.GetEntry(index).Key] = block.GetEntry(index).Value
+					key, value := a.interner.Intern(block.GetEntry(index))
+					entries[key] = value
 				}
 			case entry.OperationDelete:
 				for index := range block.Count {
-					delete(entries, block.GetKey(index))
+					if block.IsWide {
+						delete(entries, a.interner.InternKey(block.GetEntry(index)))
+					} else {
+						delete(entries, block.GetKey(index))
+					}
 				}
 			}
 		}

@@ -399,9 +399,10 @@ type TraceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of the port that sends the packet.
 	SourcePort string `protobuf:"bytes,1,opt,name=source_port,json=sourcePort,proto3" json:"source_port,omitempty"`
-	// The destination: an IPv4 address, or the id of a port, which stands for its first address.
+	// The destination: an address, or the id of a port, which stands for its first address. That is
+	// an IPv6 one if either end has no other, or with the protocol icmpv6.
 	Destination string `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
-	// One of tcp, udp, icmp and sctp, or a number; the default is icmp.
+	// One of tcp, udp, icmp, icmpv6 and sctp, or a number; the default is icmp.
 	Protocol string `protobuf:"bytes,3,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// TCP, UDP or SCTP port numbers.
 	DestinationPortNumber uint32 `protobuf:"varint,4,opt,name=destination_port_number,json=destinationPortNumber,proto3" json:"destination_port_number,omitempty"`

@@ -33,6 +33,7 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 	emit := func(produced entry.Entry) {
 		flows = compilers[featureVersion].AppendFlows(flows, entry.Record{Partition: id, Entry: produced})
 	}
+	emitIPv6Entries(resource, id, emit)
 	switch resource := resource.(type) {
 	case *intent.Network:
 		isService := id.Kind() == entry.PartitionServices
@@ -133,10 +134,15 @@ func emitRuleEntries(rule *intent.SecurityRule, port uint16, prefixLength uint8,
 	lastPort := port | 0xffff>>prefixLength
 	switch {
 	case rule.PortMax == 0 || rule.PortMin <= port && lastPort <= rule.PortMax:
-		emit(entry.Rule{
+		block := entry.Rule{
 			Egress: rule.Egress, Protocol: rule.Protocol, Detail: rule.Detail, Port: port, PortPrefixLength: prefixLength,
 			RemoteCIDR: rule.RemoteCIDR, RemoteGroup: rule.RemoteGroup.Number, RemoteGroupIndex: rule.RemoteGroup.Index, HasVersion4Flows: hasVersion4Flows,
-		}.Encode())
+		}
+		if rule.IPVersion == 6 {
+			emit(entry.IPv6Rule{Rule: block, RemotePrefix: rule.RemoteIPv6CIDR}.Encode())
+		} else {
+			emit(block.Encode())
+		}
 	case rule.PortMin <= lastPort && port <= rule.PortMax:
 		emitRuleEntries(rule, port, prefixLength+1, hasVersion4Flows, emit)
 		emitRuleEntries(rule, port|0x8000>>prefixLength, prefixLength+1, hasVersion4Flows, emit)
@@ -146,7 +152,7 @@ func emitRuleEntries(rule *intent.SecurityRule, port uint16, prefixLength uint8,
 func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {
 	if id.Kind() == entry.PartitionNetwork {
 		for _, attachment := range router.Interfaces {
-			if attachment.Network == id.Number() {
+			if attachment.Network == id.Number() && attachment.IP != 0 {
 				emit(entry.Neighbor{IP: attachment.IP, MAC: attachment.MAC}.Encode())
 			}
 		}
@@ -159,6 +165,9 @@ func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersi
 		return
 	}
 	for _, attachment := range router.Interfaces {
+		if attachment.IP == 0 {
+			continue
+		}
 		emit(entry.RouterInterface{Network: attachment.Network, MAC: attachment.MAC}.Encode())
 		if featureVersion >= intent.FeatureVersion2 {
 			emit(entry.DomainNetwork{Network: attachment.Network}.Encode())

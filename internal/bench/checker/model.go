@@ -186,7 +186,7 @@ func (m *tenantModel) collectNeededPartitions(hypervisor uint32, needed map[*par
 		for _, translation := range port.Translations {
 			require(entry.PartitionServices, translation.Network)
 		}
-		if port.IsInProvider && (port.IsSecurityDisabled || len(port.Pairs) > 0) {
+		if port.IsInProvider && (port.IsSecurityDisabled || len(port.Pairs)+len(port.GetIPv6().Pairs.Items) > 0) {
 			require(entry.PartitionPublicAddresses, port.Network) // It is empty before feature version 5.
 		}
 		if services := m.partitions[entry.NewPartitionID(entry.PartitionServices, port.Network)]; services != nil {

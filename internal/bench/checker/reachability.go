@@ -53,7 +53,7 @@ func (c *checker) buildReachability() *reachability {
 	}
 	var ports []*holdfastv1.Port
 	for _, resource := range resources {
-		switch kind := resource.GetKind().(type) {
+		switch kind := selectIPv4(resource).GetKind().(type) {
 		case *holdfastv1.Resource_Network:
 			r.networks[kind.Network.Id] = kind.Network
 		case *holdfastv1.Resource_Router:

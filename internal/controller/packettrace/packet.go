@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -25,11 +26,19 @@ func newError(code connect.Code, format string, arguments ...any) error {
 
 // buildPacket returns the packet that request describes, without a destination MAC.
 func buildPacket(snapshot *intent.Snapshot, source *intent.Port, request *holdfastv1.TraceRequest) (packet trace.Packet, err error) {
-	protocol, detail, isValid := entry.ParseProtocol(cmp.Or(request.Protocol, "icmp"))
+	sourceText, protocolName := cmp.Or(request.SourceIp, source.ID), cmp.Or(request.Protocol, "icmp")
+	isIPv6 := hasOnlyIPv6(snapshot, sourceText) || hasOnlyIPv6(snapshot, request.Destination)
+	if strings.EqualFold(protocolName, entry.ICMPv6Name) {
+		isIPv6, protocolName = true, "icmp"
+	}
+	protocol, detail, isValid := entry.ParseProtocol(protocolName)
 	tuple := trace.Tuple{Protocol: protocol.GetNumber(detail)}
+	if isIPv6 {
+		tuple.Protocol = protocol.GetIPv6Number(detail)
+	}
 	switch {
 	case !isValid || protocol == entry.ProtocolAny:
-		return packet, newError(connect.CodeInvalidArgument, "protocol is %q, expected tcp, udp, icmp, sctp or a number from 1 to 255", request.Protocol)
+		return packet, newError(connect.CodeInvalidArgument, "protocol is %q, expected tcp, udp, icmp, icmpv6, sctp or a number from 1 to 255", request.Protocol)
 	case !protocol.HasPorts():
 		if request.SourcePortNumber != 0 || request.DestinationPortNumber != 0 {
 			return packet, newError(connect.CodeInvalidArgument, "protocol %s has no port numbers: expected tcp, udp or sctp", protocol.GetName(detail))
@@ -40,11 +49,11 @@ func buildPacket(snapshot *intent.Snapshot, source *intent.Port, request *holdfa
 	default:
 		tuple.SourcePort, tuple.DestinationPort = uint16(cmp.Or(request.SourcePortNumber, defaultSourcePortNumber)), uint16(request.DestinationPortNumber)
 	}
-	tuple.SourceIP, err = resolveAddress(snapshot, "source_ip", cmp.Or(request.SourceIp, source.ID))
+	sourceIP, err := resolveAddress(snapshot, "source_ip", sourceText, isIPv6)
 	if err != nil {
 		return packet, err
 	}
-	tuple.DestinationIP, err = resolveAddress(snapshot, "destination", request.Destination)
+	destinationIP, err := resolveAddress(snapshot, "destination", request.Destination, isIPv6)
 	if err != nil {
 		return packet, err
 	}
@@ -56,22 +65,28 @@ func buildPacket(snapshot *intent.Snapshot, source *intent.Port, request *holdfa
 		}
 		sourceMAC = entry.NewMAC(parsed)
 	}
-	return trace.NewIPPacket(sourceMAC, 0, tuple), nil
+	return trace.NewIPPacket(sourceMAC, 0, tuple.WithAddresses(sourceIP, destinationIP)), nil
 }
 
-// resolveAddress returns the first address of the port with the ID text, or else text as an IPv4 address.
-func resolveAddress(snapshot *intent.Snapshot, field, text string) (entry.IP, error) {
+// resolveAddress returns the first address in one family of the port with the ID text, or else text as an address of that family.
+func resolveAddress(snapshot *intent.Snapshot, field, text string, isIPv6 bool) (netip.Addr, error) {
+	family, adjective := "IPv4", "IP"
+	if isIPv6 {
+		family, adjective = "IPv6", "IPv6"
+	}
 	if port, found := snapshot.FindResource(intent.KindPort, text).(*intent.Port); found {
-		if len(port.IPs) == 0 {
-			return 0, newError(connect.CodeFailedPrecondition, "%s: port %q has no IP address", field, text)
+		for _, address := range port.ListAddresses() {
+			if address.Is6() == isIPv6 {
+				return address, nil
+			}
 		}
-		return port.IPs[0], nil
+		return netip.Addr{}, newError(connect.CodeFailedPrecondition, "%s: port %q has no %s address", field, text, adjective)
 	}
 	address, err := netip.ParseAddr(text)
-	if err != nil || !address.Is4() {
-		return 0, newError(connect.CodeInvalidArgument, "%s is %q, expected an IPv4 address or the id of a port", field, text)
+	if err != nil || address.Is6() != isIPv6 || address.Zone() != "" || isIPv6 && address.IsUnspecified() {
+		return netip.Addr{}, newError(connect.CodeInvalidArgument, "%s is %q, expected an %s address or the id of a port", field, text, family)
 	}
-	return entry.NewIP(address), nil
+	return address, nil
 }
 
 // chooseNextHop returns the address that a guest with sourceIP in network would resolve with ARP. The longest
@@ -94,7 +109,7 @@ func chooseNextHop(snapshot *intent.Snapshot, network *intent.Network, sourceIP,
 	}
 	if router, attached := snapshot.FindResource(intent.KindRouter, snapshot.GetRouterIDByNetwork(network.Number)).(*intent.Router); attached {
 		for _, attachment := range router.Interfaces {
-			if attachment.Network == network.Number {
+			if attachment.Network == network.Number && !attachment.IsIPv6() {
 				return attachment.IP, true
 			}
 		}

@@ -44,7 +44,7 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 		return nil, err
 	}
 	response := &Result{TraceResponse: &holdfastv1.TraceResponse{Verdict: "dropped", Version: snapshot.GetVersion()}}
-	packet.DestinationMAC, response.Reason = resolveFirstHop(snapshot, source, packet.DestinationIP)
+	packet.DestinationMAC, response.Reason = resolveFirstHop(snapshot, source, packet.Tuple)
 	if response.Reason != "" {
 		if response.Reason == virtualIPReason {
 			response.Verdict = "unknown"
@@ -105,7 +105,7 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 				origin = describeGateway(findGateway(snapshot, source.Network), last.Packet.SourceIP)
 			}
 			response.Verdict, response.Reason = "external", fmt.Sprintf("The packet leaves %s for the physical network, from %s.", lastHop.hypervisor.ID, origin)
-		} else if last.Request == flow.RequestResolve {
+		} else if last.Request == flow.RequestResolve || last.Request == flow.RequestIPv6Resolve {
 			response.Verdict, response.Reason = "unknown", virtualIPReason
 		}
 	case trace.Proxied:
@@ -121,6 +121,9 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 		}
 	default:
 		response.Reason = lastHop.explainDrop(last)
+	}
+	if packet.IsIPv6() {
+		return response, nil
 	}
 	// The switches have no flow that says so: to them the address is unknown.
 	reason := explainInactiveFloatingIP(snapshot, source, packet.DestinationIP)
@@ -144,12 +147,16 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 }
 
 // resolveFirstHop returns the destination MAC that the guest would use, or why it cannot send the packet.
-func resolveFirstHop(snapshot *intent.Snapshot, source *intent.Port, destination entry.IP) (mac entry.MAC, dropReason string) {
+func resolveFirstHop(snapshot *intent.Snapshot, source *intent.Port, tuple trace.Tuple) (mac entry.MAC, dropReason string) {
+	destination := tuple.DestinationIP
 	if source.Hypervisor == 0 {
 		return 0, fmt.Sprintf("Port %s is not bound to a hypervisor.", source.ID)
 	}
 	if source.IsDisabled {
 		return 0, fmt.Sprintf("Port %s is disabled.", source.ID)
+	}
+	if tuple.IsIPv6() {
+		return resolveIPv6FirstHop(snapshot, source, tuple.SourceIPv6, tuple.DestinationIPv6)
 	}
 	if source.MetadataIP != 0 && destination == source.MetadataIP {
 		return entry.MetadataServiceMAC, ""
@@ -237,7 +244,11 @@ func (h *hop) addOwners(record entry.Record) {
 	case entry.KindMACLocation:
 		h.addResource(h.snapshot.GetMACOwner(number, record.MACLocation().MAC))
 		h.addResource(intent.KindHypervisor, h.snapshot.GetHypervisorIDByTunnelIP(record.MACLocation().TunnelIP))
-	case entry.KindRule:
+	case entry.KindIPv6Neighbor:
+		if owner := findIPv6Owner(h.snapshot, number, record.IPv6Neighbor().IP); owner != nil {
+			h.addResource(owner.GetKind(), owner.GetMetadata().ID)
+		}
+	case entry.KindRule, entry.KindIPv6Rule:
 		var update view.Update
 		for _, rule := range h.snapshot.ListRules(number) {
 			update.Reset()

@@ -44,6 +44,7 @@ func ListHypervisors() []string {
 // the transactions are valid.
 type Generator struct {
 	random, subnetRandom *rand.Rand
+	ipv6Source           *rand.PCG
 	settingsSource       *rand.PCG
 	hasSharing           bool
 	// state has all generated transactions applied, and snapshot is its latest version.
@@ -63,7 +64,7 @@ func NewGenerator(seed uint64) *Generator {
 
 // NewGeneratorAt is NewGenerator for a history that uses only the fields of featureVersion.
 func NewGeneratorAt(seed uint64, featureVersion uint32) *Generator {
-	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), subnetRandom: rand.New(rand.NewPCG(seed, 1)), hasSharing: seed%3 == 1, settingsSource: rand.NewPCG(seed, 7), state: intent.NewStateAt(max(featureVersion, intent.FeatureVersion2))}
+	return &Generator{random: rand.New(rand.NewPCG(seed, 0)), subnetRandom: rand.New(rand.NewPCG(seed, 1)), hasSharing: seed%3 == 1, settingsSource: rand.NewPCG(seed, 7), ipv6Source: rand.NewPCG(seed, 6), state: intent.NewStateAt(max(featureVersion, intent.FeatureVersion2))}
 }
 
 // RaiseFeatureVersion lets the later transactions use the fields of featureVersion, and returns the command that precedes them.
@@ -153,7 +154,7 @@ func (g *Generator) drawMAC() string {
 // drawIP returns an address in network, or one outside all networks if it has no CIDR.
 func (g *Generator) drawIP(network *holdfastv1.Network) string {
 	subnet := 200
-	_, _ = fmt.Sscanf(drawElement(g, network.GetCidrs()...), "10.0.%d", &subnet)
+	_, _ = fmt.Sscanf(drawElement(g, selectIPv4(network.GetCidrs())...), "10.0.%d", &subnet)
 	return fmt.Sprintf("10.0.%d.%d", subnet, 1+g.random.IntN(hostCount))
 }
 
@@ -174,6 +175,7 @@ func (g *Generator) generateNetwork() *holdfastv1.Network {
 	network := &holdfastv1.Network{Id: g.drawID(intent.KindNetwork), Tenant: g.drawTenant()}
 	if existing, found := g.snapshot.Get(intent.KindNetwork, network.Id); found && g.drawChance(70) {
 		network = existing.GetNetwork()
+		network.Cidrs = selectIPv4(network.Cidrs)
 		network.Cidrs = network.Cidrs[:min(1, len(network.Cidrs))]
 	}
 	for len(network.Cidrs) == 0 && g.drawChance(95) || g.drawChance(20) {
@@ -184,6 +186,7 @@ func (g *Generator) generateNetwork() *holdfastv1.Network {
 		g.addMetadataService(network)
 		g.addTrustedTenants(network)
 	}
+	g.addNetworkIPv6(network)
 	return network
 }
 
@@ -203,6 +206,7 @@ func (g *Generator) generateRouter() *holdfastv1.Router {
 			}
 		}
 	}
+	g.addRouterIPv6(router)
 	g.addGateway(router)
 	return router
 }
@@ -227,6 +231,7 @@ func (g *Generator) generateRule() *holdfastv1.SecurityRule {
 	} else {
 		rule.RemoteCidr = drawElement(g, "", "0.0.0.0/0", "10.0.0.0/22", "10.0.1.0/24", "10.0.0.4/30")
 	}
+	g.addRuleIPv6(rule)
 	return rule
 }
 
@@ -263,6 +268,7 @@ func (g *Generator) generatePort() *holdfastv1.Port {
 		g.addPortSettings(port)
 		g.joinSharedGroup(port)
 	}
+	g.addPortIPv6(port)
 	return port
 }
 

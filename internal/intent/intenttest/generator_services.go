@@ -102,7 +102,7 @@ func (g *Generator) generateFloatingIP() []*holdfastv1.Operation {
 		return nil
 	}
 	if port := g.drawResource(intent.KindPort, "").GetPort(); port != nil && g.drawChance(90) {
-		floating.Port, floating.PortIp = port.Id, drawElement(g, append(port.Ips, "")...)
+		floating.Port, floating.PortIp = port.Id, drawElement(g, append(selectIPv4(port.Ips), "")...)
 	}
 	return []*holdfastv1.Operation{Put(floating)}
 }

@@ -26,7 +26,7 @@ type endpoint struct {
 func (m *machine) openEndpoint(t *testing.T, ip netip.Addr, port uint16) *endpoint {
 	e := &endpoint{address: netip.AddrPortFrom(ip, port)}
 	require.NoError(t, m.Enter(func() (err error) {
-		e.UDPConn, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(e.address))
+		e.UDPConn, err = net.ListenUDP(selectFamily("udp", ip), net.UDPAddrFromAddrPort(e.address))
 		return err
 	}))
 	t.Cleanup(func() { _ = e.Close() })

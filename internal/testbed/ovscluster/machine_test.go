@@ -35,12 +35,22 @@ type machine struct {
 }
 
 // startServers listens on TCP ports 80 and 81. A server sends its port ID and then echoes.
-func (m *machine) startServers(t *testing.T) {
+func (m *machine) startServers(t *testing.T) { m.startServersOn(t, "tcp4") }
+
+// selectFamily returns the name by which package net knows protocol in the family of address.
+func selectFamily(protocol string, address netip.Addr) string {
+	if address.Is6() {
+		return protocol + "6"
+	}
+	return protocol + "4"
+}
+
+func (m *machine) startServersOn(t *testing.T, network string) {
 	banner := m.port.Id
 	for _, address := range []string{":80", ":81"} {
 		var listener net.Listener
 		require.NoError(t, m.Enter(func() (err error) {
-			listener, err = net.Listen("tcp4", address)
+			listener, err = net.Listen(network, address)
 			return err
 		}))
 		t.Cleanup(func() { _ = listener.Close() })
@@ -62,7 +72,7 @@ func (m *machine) startServers(t *testing.T) {
 
 func (m *machine) dialTCP(destination netip.Addr, port uint16, timeout time.Duration) (connection net.Conn, err error) {
 	err = m.Enter(func() error {
-		connection, err = net.DialTimeout("tcp4", netip.AddrPortFrom(destination, port).String(), timeout)
+		connection, err = net.DialTimeout(selectFamily("tcp", destination), netip.AddrPortFrom(destination, port).String(), timeout)
 		return err
 	})
 	return connection, err
@@ -118,7 +128,7 @@ func (m *machine) waitForPing(t *testing.T, destination *machine) {
 
 func (m *machine) listenUDP(t *testing.T, address netip.Addr) (socket *net.UDPConn) {
 	require.NoError(t, m.Enter(func() (err error) {
-		socket, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+		socket, err = net.ListenUDP(selectFamily("udp", address), net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
 		return err
 	}))
 	t.Cleanup(func() { _ = socket.Close() })

@@ -28,7 +28,7 @@ import (
 func (m *machine) openPair(t *testing.T, server *machine, port uint16) (opener, acceptor net.Conn) {
 	var listener net.Listener
 	require.NoError(t, server.Enter(func() (err error) {
-		listener, err = net.Listen("tcp4", netip.AddrPortFrom(server.ip, port).String())
+		listener, err = net.Listen(selectFamily("tcp", server.ip), netip.AddrPortFrom(server.ip, port).String())
 		return err
 	}))
 	defer listener.Close()

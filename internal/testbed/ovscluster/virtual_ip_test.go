@@ -23,9 +23,13 @@ var virtualIP = netip.MustParseAddr("10.0.1.100")
 
 // startKeepalived runs VRRP for virtualIP, with multicast advertisements. stop gives the address up.
 func (m *machine) startKeepalived(t *testing.T, priority int) (stop func()) {
+	return m.startKeepalivedFor(t, priority, netip.PrefixFrom(virtualIP, 24))
+}
+
+func (m *machine) startKeepalivedFor(t *testing.T, priority int, address netip.Prefix) (stop func()) {
 	ovstest.RequirePrograms(t, "keepalived")
 	directory := t.TempDir()
-	config := fmt.Sprintf("vrrp_instance test {\ninterface eth0\nvirtual_router_id 1\npriority %d\nvirtual_ipaddress {\n%s/24\n}\n}\n", priority, virtualIP)
+	config := fmt.Sprintf("vrrp_instance test {\ninterface eth0\nvirtual_router_id 1\npriority %d\nvirtual_ipaddress {\n%s\n}\n}\n", priority, address)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "config"), []byte(config), 0o600))
 	command := exec.CommandContext(t.Context(), "keepalived", "--dont-fork", "--vrrp", "--no-syslog", "--use-file", filepath.Join(directory, "config"),
 		"--pid", filepath.Join(directory, "pid"), "--vrrp_pid", filepath.Join(directory, "vrrp-pid"))

@@ -2,6 +2,7 @@ package conntrack
 
 import (
 	"encoding/binary"
+	"net"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -46,26 +47,29 @@ func ListConnections(zones []uint16) (map[uint16][]vswitch.TrackedConnection, er
 func parseConnection(attributes []byte) (connection vswitch.TrackedConnection, isOpen bool) {
 	tuple := findValue(attributes, nl.CTA_TUPLE_ORIG)
 	ips, transport := findValue(tuple, nl.CTA_TUPLE_IP), findValue(tuple, nl.CTA_TUPLE_PROTO)
-	readEndpoint := func(ipType, portType uint16) netip.AddrPort {
-		address, _ := netip.AddrFromSlice(findValue(ips, ipType)) // The dump has only IPv4.
+	readEndpoint := func(ipv4Type, ipv6Type, portType uint16) netip.AddrPort {
+		address, isIPv4 := netip.AddrFromSlice(findValue(ips, ipv4Type))
+		if !isIPv4 {
+			address, _ = netip.AddrFromSlice(findValue(ips, ipv6Type))
+		}
 		return netip.AddrPortFrom(address, uint16(readNumber(transport, portType, 2)))
 	}
 	protocol, state := uint8(readNumber(transport, nl.CTA_PROTO_NUM, 1)), readTCPState(attributes)
 	isAnswered := readNumber(attributes, nl.CTA_STATUS, 4)&statusSeenReply != 0
 	return vswitch.TrackedConnection{IsUnanswered: !isAnswered, Connection: vswitch.Connection{
 		Protocol: protocol, Mark: readNumber(attributes, nl.CTA_MARK, 4),
-		Source: readEndpoint(nl.CTA_IP_V4_SRC, nl.CTA_PROTO_SRC_PORT), Destination: readEndpoint(nl.CTA_IP_V4_DST, nl.CTA_PROTO_DST_PORT),
+		Source: readEndpoint(nl.CTA_IP_V4_SRC, nl.CTA_IP_V6_SRC, nl.CTA_PROTO_SRC_PORT), Destination: readEndpoint(nl.CTA_IP_V4_DST, nl.CTA_IP_V6_DST, nl.CTA_PROTO_DST_PORT),
 	}}, protocol == unix.IPPROTO_UDP || protocol == unix.IPPROTO_TCP && isAnswered && state >= nl.TCP_CONNTRACK_ESTABLISHED && state <= nl.TCP_CONNTRACK_CLOSE_WAIT
 }
 
-var dumpPattern = regexp.MustCompile(`(?m)^(tcp|udp),orig=\(src=([\d.]+),dst=([\d.]+),sport=(\d+),dport=(\d+)\),reply=\([^)]*\),zone=\d+(?:,mark=(\d+))?(?:,protoinfo=\(state=(\w+))?`)
+var dumpPattern = regexp.MustCompile(`(?m)^(tcp|udp),orig=\(src=([\da-f.:]+),dst=([\da-f.:]+),sport=(\d+),dport=(\d+)\),reply=\([^)]*\),zone=\d+(?:,mark=(\d+))?(?:,protoinfo=\(state=(\w+))?`)
 
 // ParseDump is ListConnections for the output of `ovs-appctl dpctl/dump-conntrack`, which does not say whether UDP has seen a reply.
 func ParseDump(output string) (connections []vswitch.TrackedConnection) {
 	for _, match := range dumpPattern.FindAllStringSubmatch(output, -1) {
-		// The pattern admits only digits.
-		source, _ := netip.ParseAddrPort(match[2] + ":" + match[4])
-		destination, _ := netip.ParseAddrPort(match[3] + ":" + match[5])
+		// Open vSwitch prints only valid addresses and numbers.
+		source, _ := netip.ParseAddrPort(net.JoinHostPort(match[2], match[4]))
+		destination, _ := netip.ParseAddrPort(net.JoinHostPort(match[3], match[5]))
 		mark, _ := strconv.ParseUint(match[6], 10, 32)
 		connection := vswitch.Connection{Protocol: unix.IPPROTO_UDP, Source: source, Destination: destination, Mark: uint32(mark)}
 		if match[1] == "tcp" {

@@ -27,7 +27,7 @@ const (
 	Assured
 )
 
-// Entry is an IPv4 connection.
+// Entry is a connection of either family.
 type Entry struct {
 	State State
 	// timeout is in seconds. Each packet resets it.
@@ -41,8 +41,8 @@ const (
 	statusAssured   = 1 << 2 // IPS_ASSURED.
 )
 
-// ipv4Header is a struct nfgenmsg.
-var ipv4Header = []byte{unix.AF_INET, unix.NFNETLINK_V0, 0, 0}
+// anyFamilyHeader is a struct nfgenmsg, which starts with the family.
+var anyFamilyHeader = []byte{unix.AF_UNSPEC, unix.NFNETLINK_V0, 0, 0}
 
 // ListEntries returns the entries of zones, those that are cheapest to lose first:
 // by State, and then those that have been idle for longest.
@@ -54,7 +54,7 @@ func ListEntries(zones []uint16) (map[uint16][]Entry, error) {
 	err := scanTable(func(attributes []byte) {
 		zone, parsed := parseEntry(attributes)
 		// A deletion without a tuple would flush the whole table.
-		if list, found := entries[zone]; found && findValue(parsed.key[len(ipv4Header):], nl.CTA_TUPLE_ORIG) != nil {
+		if list, found := entries[zone]; found && findValue(parsed.key[len(anyFamilyHeader):], nl.CTA_TUPLE_ORIG) != nil {
 			entries[zone] = append(list, parsed)
 		}
 	})
@@ -67,12 +67,12 @@ func ListEntries(zones []uint16) (map[uint16][]Entry, error) {
 	return entries, nil
 }
 
-// scanTable visits the attributes of each IPv4 entry.
+// scanTable visits the attributes of each entry.
 func scanTable(visit func(attributes []byte)) error {
 	request := nl.NewNetlinkRequest(messageTypeBase|nl.IPCTNL_MSG_CT_GET, unix.NLM_F_DUMP)
-	request.AddRawData(ipv4Header)
+	request.AddRawData(anyFamilyHeader)
 	err := request.ExecuteIter(unix.NETLINK_NETFILTER, 0, func(message []byte) bool {
-		visit(message[len(ipv4Header):])
+		visit(message[len(anyFamilyHeader):])
 		return true
 	})
 	// A table that changes during the dump still gives a usable result.
@@ -107,14 +107,20 @@ func findValue(data []byte, attributeType uint16) []byte {
 }
 
 func parseEntry(attributes []byte) (zone uint16, parsed Entry) {
-	const keyLength = 72 // For TCP and UDP.
-	parsed = Entry{State: Unassured, key: append(make([]byte, 0, keyLength), ipv4Header...)}
+	const keyLength = 72 // For TCP and UDP over IPv4.
+	parsed = Entry{State: Unassured, key: append(make([]byte, 0, keyLength), anyFamilyHeader...)}
 	isClosed := false
 	for attributeType, attribute := range iterateAttributes(attributes) {
 		switch value := attribute[unix.NLA_HDRLEN:]; attributeType {
 		case nl.CTA_ZONE:
 			zone, parsed.key = binary.BigEndian.Uint16(value), append(parsed.key, attribute...)
-		case nl.CTA_TUPLE_ORIG, nl.CTA_ID:
+		case nl.CTA_TUPLE_ORIG:
+			parsed.key = append(parsed.key, attribute...)
+			parsed.key[0] = unix.AF_INET
+			if findValue(findValue(value, nl.CTA_TUPLE_IP), nl.CTA_IP_V6_SRC) != nil {
+				parsed.key[0] = unix.AF_INET6
+			}
+		case nl.CTA_ID:
 			parsed.key = append(parsed.key, attribute...)
 		case nl.CTA_TIMEOUT:
 			parsed.timeout = binary.BigEndian.Uint32(value)

@@ -152,7 +152,7 @@ func (d *deletedNeighbors) add(id openflow.FlowID, content uint64) {
 // announceNeighbors follows the commit of change, before the table's digest includes it.
 func (s *Switch) announceNeighbors(change *tableChange) {
 	isLocal := func(written openflow.Flow) bool {
-		return slices.Contains([]flow.Table{flow.TableClassify, flow.TablePortSecurity, flow.TableLocalSwitch}, flow.Table(written.Table))
+		return slices.Contains([]flow.Table{flow.TableClassify, flow.TablePortSecurity, flow.TableLocalSwitch, flow.TableIPv6Source}, flow.Table(written.Table))
 	}
 	if slices.ContainsFunc(change.puts, isLocal) || slices.ContainsFunc(change.deletes, isLocal) {
 		wait.Signal(s.localSignal)
@@ -168,13 +168,16 @@ func (s *Switch) announceNeighbors(change *tableChange) {
 	var changed []responder.NeighborChange
 	for _, put := range change.neighbors {
 		previous := cmp.Or(s.link.installed[put.id], s.deletedNeighbors.recent[put.id], s.deletedNeighbors.older[put.id])
-		network, neighbor, _ := put.flow.GetNeighbor()
-		changed = append(changed, responder.NeighborChange{
-			Neighbor: responder.Neighbor{Network: network, IP: neighbor.IP, MAC: neighbor.MAC}, IsNew: previous == 0 || previous == put.content,
-		})
+		written := responder.NeighborChange{IsNew: previous == 0 || previous == put.content}
+		if network, neighbor, isIPv4 := put.flow.GetNeighbor(); isIPv4 {
+			written.Neighbor = responder.Neighbor{Network: network, IP: neighbor.IP, MAC: neighbor.MAC}
+		} else {
+			written.Network, written.IPv6, _ = put.flow.GetIPv6Neighbor()
+		}
+		changed = append(changed, written)
 	}
 	for _, deleted := range change.deletes {
-		if flow.Table(deleted.Table) == flow.TableNeighbors {
+		if table := flow.Table(deleted.Table); table == flow.TableNeighbors || table == flow.TableIPv6Neighbors {
 			id := deleted.ComputeID()
 			s.deletedNeighbors.add(id, s.link.installed[id])
 		}

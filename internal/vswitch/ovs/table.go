@@ -107,7 +107,7 @@ func (c *tableChange) addPut(installed tableDigest, put flow.Flow, encoded openf
 		return true
 	}
 	c.puts = append(c.puts, encoded)
-	if _, _, isNeighbor := put.GetNeighbor(); isNeighbor {
+	if put.IsNeighbor() {
 		c.neighbors = append(c.neighbors, neighborPut{put, id, hashContent(encoded)})
 	}
 	return false

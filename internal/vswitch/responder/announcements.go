@@ -36,6 +36,8 @@ type NeighborChange struct {
 	Neighbor
 	// IsNew says that the switch knows of no other MAC or owner that the address has had.
 	IsNew bool
+	// IPv6, unless it is zero, replaces the IP and the MAC.
+	IPv6 entry.IPv6Neighbor
 }
 
 // placement is an address at a local port. It has no IP if it stands for the port's pairs.
@@ -60,9 +62,14 @@ func getFloatingNeighbor(floating entry.FloatingIP) Neighbor {
 
 // HandleWrite must follow each write that changes the flows of local ports or has changes.
 func (r *Responder) HandleWrite(changes []NeighborChange) error {
+	var ipv4Changes, ipv6Changes []NeighborChange
 	isWritten := map[Neighbor]bool{}
 	for _, change := range changes {
-		isWritten[change.Neighbor] = true
+		if change.IPv6.IP.IsZero() {
+			isWritten[change.Neighbor], ipv4Changes = true, append(ipv4Changes, change)
+		} else {
+			ipv6Changes = append(ipv6Changes, change)
+		}
 	}
 	// A floating IP may have left and returned since the last call.
 	maps.DeleteFunc(r.placements, func(known placement, _ placementState) bool { return isWritten[known.Neighbor] })
@@ -70,7 +77,8 @@ func (r *Responder) HandleWrite(changes []NeighborChange) error {
 	if !local.host.HasServices {
 		return nil
 	}
-	return errors.Join(r.forgetFormerSegments(local), r.announcePlacements(local, false), r.probeUnknownHolders(local), r.announceToGuests(local, r.selectChanges(local, changes)))
+	return errors.Join(r.forgetFormerSegments(local), r.announcePlacements(local, false), r.probeUnknownHolders(local), r.announceToGuests(local, r.selectChanges(local, ipv4Changes)),
+		r.announceIPv6Changes(local, ipv6Changes))
 }
 
 // selectChanges returns the addresses of which a local guest may have an outdated MAC, the certain ones first.
@@ -133,7 +141,7 @@ func (l *localView) scanPlacements(yield func(placement, *localPort) bool) {
 	}
 	for _, port := range l.ports {
 		var addresses []Neighbor
-		if len(port.pairs) > 0 {
+		if port.hasPairs() {
 			addresses = append(addresses, Neighbor{Network: port.network, MAC: port.mac})
 		}
 		for _, ip := range port.ips {

@@ -14,9 +14,9 @@ import (
 const (
 	broadcastMAC entry.MAC = 1<<48 - 1
 	// agentMAC is the source of DHCP replies and ARP probes. Flows recognize the answers by other fields.
-	agentMAC    entry.MAC = 0x0248_4600_0043
-	broadcastIP entry.IP  = 1<<32 - 1
-	defaultTTL            = 64
+	agentMAC             = flow.AgentMAC
+	broadcastIP entry.IP = 1<<32 - 1
+	defaultTTL           = 64
 )
 
 func isUnicast(ip entry.IP) bool { return ip != 0 && ip != broadcastIP && !ip.Addr().IsMulticast() }

@@ -93,7 +93,7 @@ func (r *Responder) deleteLearned(key flow.LearnedKey) error {
 func (r *Responder) adoptLearned(rules []flow.Rule) {
 	for _, rule := range rules {
 		// Announcements may have been missed, so the next tick asks again, and no probe is answered from the flow.
-		if key, macs := flow.ParseLearned(rule); (len(macs) > 0 || key.IP == flow.VRRPGroup) && r.learned[key.Network][key] == nil {
+		if key, macs := flow.ParseLearned(rule); (len(macs) > 0 || key.IsGroup()) && r.learned[key.Network][key] == nil {
 			r.getLearned(key.Network)[key] = &learnedFlow{macs: macs, age: adoptedAge}
 		}
 	}
@@ -104,7 +104,7 @@ func (r *Responder) mayNeedLearned(local *localView) bool {
 	isNeeded := len(r.learned)+len(local.providers) > 0
 	if !isNeeded {
 		r.readView(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionNetwork }, func(record entry.Record) {
-			isNeeded = isNeeded || record.Kind() == entry.KindVirtualPrefix
+			isNeeded = isNeeded || record.Kind() == entry.KindVirtualPrefix || record.Kind() == entry.KindIPv6VirtualPrefix
 		})
 	}
 	return isNeeded
@@ -136,8 +136,11 @@ func (r *Responder) repairLearned() error {
 
 // learnHolder writes the flow of holder, and resumes the packets that have waited for it.
 func (r *Responder) learnHolder(holder Neighbor) (isChanged bool, err error) {
-	key := getKey(holder)
-	isChanged, err = r.putLearned(key, holder.MAC)
+	return r.learnAddress(getKey(holder), holder.MAC)
+}
+
+func (r *Responder) learnAddress(key flow.LearnedKey, mac entry.MAC) (isChanged bool, err error) {
+	isChanged, err = r.putLearned(key, mac)
 	if err != nil || r.queries[key] == nil {
 		return isChanged, err
 	}
@@ -196,7 +199,10 @@ func (r *Responder) getQuery(key flow.LearnedKey) *query {
 
 // askForHolder sends ARP requests to the candidates, and to destination on the physical network if a floating IP needs the answer.
 func (r *Responder) askForHolder(local *localView, network *networkView, key flow.LearnedKey, destination entry.MAC) error {
-	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToHosts(local, key.Network, network.listCandidateHosts(key.IP), encodeProbe(key.IP)))
+	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToHosts(local, key.Network, network.listHostsThatMayHold(key), encodeAgentProbe(key)))
+	if key.IsIPv6() {
+		return errors.Join(err, r.askPhysicalNetwork(local, key, destination))
+	}
 	// A router may ignore a sender outside its subnet. The longest common prefix selects one in the same CIDR, if there is one.
 	var sender entry.FloatingIP
 	for _, floating := range local.floatingIPs {
@@ -250,6 +256,8 @@ func isRefreshDue(age int) bool {
 func (r *Responder) refreshFlow(local *localView, network *networkView, key flow.LearnedKey, learned *learnedFlow) (err error) {
 	port := local.ports[key.Slot]
 	switch {
+	case key.IsIPv6():
+		return r.refreshIPv6Flow(local, network, key, learned)
 	case key.Slot != 0 && (port == nil || port.network != key.Network):
 		return r.deleteLearned(key)
 	// The agent of a holder on another hypervisor may be down for any time.

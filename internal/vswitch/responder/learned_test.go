@@ -52,7 +52,7 @@ func TestFormerVirtualIPIsAnnouncedForItsPort(t *testing.T) {
 	f.deleteRecords(entry.KindAddressCandidate)
 	f.runTicks(t, 1)
 	f.frames = nil
-	require.NoError(t, f.HandleWrite([]NeighborChange{{successor, true}, {Neighbor{1, virtualIP + 1, remoteMAC + 2}, true}}))
+	require.NoError(t, f.HandleWrite([]NeighborChange{{Neighbor: successor, IsNew: true}, {Neighbor: Neighbor{1, virtualIP + 1, remoteMAC + 2}, IsNew: true}}))
 	require.Equal(t, [][]byte{encodeARPRequest(successor, virtualIP)}, f.frames)
 }
 
@@ -82,7 +82,7 @@ func TestOnlyTheLastMACOfAnAddressIsAnnounced(t *testing.T) {
 	f.addRecord(entry.PartitionServices, entry.Provider{}.Encode())
 	f.runTicks(t, 1)
 	f.frames = nil
-	require.NoError(t, f.HandleWrite([]NeighborChange{{Neighbor{1, last.IP, remoteMAC + 1}, true}, {last, false}}))
+	require.NoError(t, f.HandleWrite([]NeighborChange{{Neighbor: Neighbor{1, last.IP, remoteMAC + 1}, IsNew: true}, {Neighbor: last}}))
 	require.Equal(t, [][]byte{encodeARPRequest(last, last.IP)}, f.frames)
 }
 

@@ -21,6 +21,7 @@ type networkView struct {
 	// candidates is sorted by compareCandidates, and prefixes has its prefixes by MAC.
 	candidates []entry.AddressCandidate
 	prefixes   map[entry.MAC][]entry.Prefix
+	ipv6       ipv6Addresses
 }
 
 // compareCandidates puts a prefix directly before those that it contains.
@@ -76,6 +77,8 @@ func (n *networkView) addEntry(added entry.Entry) {
 		if neighbor.Owner == 0 {
 			n.routerIPs = append(n.routerIPs, neighbor.IP)
 		}
+	case entry.KindIPv6Neighbor, entry.KindIPv6Candidate:
+		n.ipv6.addEntry(added)
 	case entry.KindMACLocation:
 		n.locations[added.MACLocation().MAC] = added.MACLocation().TunnelIP
 	case entry.KindMigrationCopy:
@@ -199,7 +202,7 @@ func (r *Responder) listDomainHosts(network uint32) []entry.IP {
 	return readCached(r, domainHostsKey{network}, func() []entry.IP {
 		routers, hosts := map[uint32]entry.PartitionID{}, map[entry.IP]bool{}
 		r.readView(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionRouter }, func(record entry.Record) {
-			if record.Kind() == entry.KindRouterInterface {
+			if record.Kind() == entry.KindRouterInterface || record.Kind() == entry.KindIPv6Interface {
 				routers[record.RouterInterface().Network] = record.Partition
 			}
 		})

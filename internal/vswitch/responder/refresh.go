@@ -103,7 +103,7 @@ func (r *Responder) recordUse(packetCounts map[flow.LearnedKey]uint64) {
 // confirmHolder asks the known holder of an address, and broadcasts only if that is silent and the address is in use.
 // It forgets an unused physical machine, but no next hop, which the switch must know also while the agent is down.
 func (r *Responder) confirmHolder(local *localView, network *networkView, key flow.LearnedKey, learned *learnedFlow) error {
-	isKept := network.isCandidate(key.IP, learned.macs[0]) || r.readGuestRoutes(key.Network).isNextHop(key.IP)
+	isKept := network.mayHold(key, learned.macs[0]) || !key.IsIPv6() && r.readGuestRoutes(key.Network).isNextHop(key.IP) || key.IsIPv6() && r.isIPv6Gateway(key)
 	isUnused := !isKept && learned.idleAge > refreshAge
 	if isUnused && (learned.idleAge >= maxAge || learned.questionCount >= maxUnusedQuestions) {
 		return r.deleteLearned(key)

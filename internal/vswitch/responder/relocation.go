@@ -161,17 +161,22 @@ func (r *Relocation) readResidents(local *localView) (residents map[portIdentity
 		return entry.NewPartitionID(entry.PartitionNetwork, network)
 	}
 	r.responder.cache.reader(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionRouter }, func(record entry.Record) {
-		if record.Kind() == entry.KindRouterInterface {
+		if record.Kind() == entry.KindRouterInterface || record.Kind() == entry.KindIPv6Interface {
 			routers[record.RouterInterface().Network] = record.Partition
 		}
 	})
 	r.responder.readLocalAddresses(func(address entry.LocalAddress) {
 		owners[portIdentity{Network: address.Network, MAC: address.MAC}] = address.Owner
 	})
+	for _, port := range local.ports {
+		if port.ipv6Owner != 0 {
+			owners[portIdentity{Network: port.network, MAC: port.mac}] = port.ipv6Owner
+		}
+	}
 	contacts := map[entry.PartitionID][]entry.IP{}
 	r.responder.cache.reader(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionNetwork }, func(record entry.Record) {
 		switch record.Kind() {
-		case entry.KindNeighbor:
+		case entry.KindNeighbor, entry.KindIPv6Neighbor: // Their values have one layout.
 			key := portIdentity{Network: record.Partition.Number(), MAC: record.Neighbor().MAC}
 			if _, isLocal := owners[key]; isLocal {
 				owners[key] = max(owners[key], record.Neighbor().Owner)
@@ -270,7 +275,7 @@ func (r *Relocation) listDepartures(now time.Time) (err error) {
 	for _, departed := range listed {
 		merged := mergeConnections(slices.Concat(slices.Collect(maps.Values(departed.batches))...), connections[departed.slot])
 		departed.listTime, departed.batches = now, map[uint32][]vswitch.TrackedConnection{}
-		for batch := range slices.Chunk(merged, connectionsPerMessage) {
+		for batch := range splitConnections(merged) {
 			departed.batches[uint32(len(departed.batches))+1] = batch
 		}
 	}
@@ -376,7 +381,7 @@ func (r *Relocation) installConnections(slot uint16, message relocationMessage) 
 	network := r.responder.readNetworkView(port.network)
 	for _, connection := range message.connections {
 		// An agent that has missed a whole migration has such inbound entries from the copies of replies.
-		if connection.IsUnanswered && !port.mayHoldAddress(entry.NewIP(connection.Source.Addr())) || r.filter.isObsolete(port, network, connection.Connection) {
+		if connection.IsUnanswered && !port.mayUseAddress(connection.Source.Addr()) || r.filter.isObsolete(port, network, connection.Connection) {
 			continue
 		}
 		if connection.Protocol == flow.ProtocolTCP {

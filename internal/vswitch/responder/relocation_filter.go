@@ -1,6 +1,7 @@
 package responder
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -30,17 +31,17 @@ func (f *connectionFilter) updateTable(readView vswitch.ViewReader) {
 // isObsolete reports whether an address of connection has another owner now, or whether it is UDP that the rules of port deny.
 // Denied TCP keeps its entry, which cuts it: a segment in mid-stream opens no new connection, but a datagram can.
 func (f *connectionFilter) isObsolete(port *localPort, network *networkView, connection vswitch.Connection) bool {
-	original := trace.Tuple{
-		SourceIP: entry.NewIP(connection.Source.Addr()), DestinationIP: entry.NewIP(connection.Destination.Addr()),
-		Protocol: connection.Protocol, SourcePort: connection.Source.Port(), DestinationPort: connection.Destination.Port(),
-	}
+	source, destination := connection.Source.Addr(), connection.Destination.Addr()
+	original := trace.Tuple{Protocol: connection.Protocol, SourcePort: connection.Source.Port(), DestinationPort: connection.Destination.Port()}.WithAddresses(source, destination)
 	// An entry does not say which end is the port's. An own IP decides before an address pair, and in doubt the rules must admit both.
-	isSource, isDestination := slices.Contains(port.ips, original.SourceIP), slices.Contains(port.ips, original.DestinationIP)
+	isSource, isDestination := port.ownsAddress(source), port.ownsAddress(destination)
 	if !isSource && !isDestination {
-		isSource, isDestination = port.mayHoldAddress(original.SourceIP), port.mayHoldAddress(original.DestinationIP)
-		// An address with an owner is another port's, unless that only reserves a virtual IP in the port's network.
-		isPeer := func(ip entry.IP, owner entry.Owner) bool { return owner != 0 && network.getMinPrefixLength(ip) != 32 }
-		isSourcePeer, isDestinationPeer := isPeer(original.SourceIP, entry.Owner(connection.Mark>>16)), isPeer(original.DestinationIP, entry.Owner(connection.Mark))
+		isSource, isDestination = port.mayUseAddress(source), port.mayUseAddress(destination)
+		// An address with an owner is another port's, unless that only reserves a virtual IPv4 address in the port's network.
+		isPeer := func(address netip.Addr, owner entry.Owner) bool {
+			return owner != 0 && (address.Is6() || network.getMinPrefixLength(entry.NewIP(address)) != 32)
+		}
+		isSourcePeer, isDestinationPeer := isPeer(source, entry.Owner(connection.Mark>>16)), isPeer(destination, entry.Owner(connection.Mark))
 		if isSource && isDestination && isSourcePeer != isDestinationPeer {
 			isSource, isDestination = isDestinationPeer, isSourcePeer
 		}

@@ -74,8 +74,9 @@ type Responder struct {
 	// nextHopMACs has the last known MAC, or 0, of each next hop of the provider networks.
 	nextHopMACs map[flow.LearnedKey]entry.MAC
 	// segments has the provider networks as they were last seen.
-	segments  map[uint32]entry.Provider
-	tickCount int
+	segments   map[uint32]entry.Provider
+	ipv6Guests map[ipv6Guest]*ipv6GuestState
+	tickCount  int
 }
 
 // New returns a Responder for the switch whose flows derive from the view of readView, and which has the flows learned.
@@ -107,7 +108,7 @@ func (r *Responder) Tick() error {
 	if r.tickCount%repairInterval == 0 && r.mayNeedLearned(local) {
 		err = r.repairLearned()
 	}
-	return errors.Join(err, r.forgetFormerSegments(local), r.refreshLearned(local), r.probeOwnIPs(local), r.probeUnknownHolders(local), r.announcePlacements(local, true))
+	return errors.Join(err, r.forgetFormerSegments(local), r.refreshLearned(local), r.probeOwnIPs(local), r.probeUnknownHolders(local), r.announcePlacements(local, true), r.tickIPv6(local))
 }
 
 // HandlePacket returns only errors of the switch. It ignores a malformed packet.
@@ -134,7 +135,7 @@ func (r *Responder) HandlePacket(packet Packet) error {
 	case flow.RequestInboundError:
 		return r.translateError(&packet, false)
 	}
-	return nil
+	return r.handleIPv6Packet(&packet)
 }
 
 // sendToPort bypasses the port's security groups.

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -183,11 +182,11 @@ func (t *Transfer) GetPause(passDuration time.Duration) time.Duration {
 // mayBeFromCopy reports whether both hypervisors of migration get the packets from the source of connection. If the guest has
 // already moved, an unanswered entry may then stem from a reply, and have the wrong direction. The target has its own.
 func (l *localView) mayBeFromCopy(migration entry.PortMigration, connection vswitch.Connection) bool {
-	source := entry.NewIP(connection.Source.Addr())
-	if l.ports[migration.Slot].mayHoldAddress(source) {
+	source := connection.Source.Addr()
+	if l.ports[migration.Slot].mayUseAddress(source) {
 		return false
 	}
-	return !migration.IsProvider || l.mayHoldAddress(migration.Network, source)
+	return !migration.IsProvider || l.mayUseAddress(migration.Network, source)
 }
 
 // findMigrationHost returns the target or the source of migration, or 0 if that has ended.
@@ -205,14 +204,15 @@ func encodeTransfer(portMAC entry.MAC, connection vswitch.Connection, isReply bo
 	if isReply {
 		prefix, source, destination = flow.TransferReply, destination, source
 	}
-	header := newIPHeader(entry.NewIP(source.Addr()), entry.NewIP(destination.Addr()), layers.IPProtocol(connection.Protocol))
-	var transport interface {
-		gopacket.SerializableLayer
-		SetNetworkLayerForChecksum(gopacket.NetworkLayer) error
-	} = &layers.UDP{SrcPort: layers.UDPPort(source.Port()), DstPort: layers.UDPPort(destination.Port())}
+	var transport transportLayer = &layers.UDP{SrcPort: layers.UDPPort(source.Port()), DstPort: layers.UDPPort(destination.Port())}
 	if connection.Protocol == flow.ProtocolTCP {
 		transport = &layers.TCP{SrcPort: layers.TCPPort(source.Port()), DstPort: layers.TCPPort(destination.Port()), Seq: 1, Ack: 1, ACK: true, Window: 1<<16 - 1}
 	}
+	mac, protocol := prefix|entry.MAC(connection.Mark), layers.IPProtocol(connection.Protocol)
+	if source.Addr().Is6() {
+		return encodeIPv6Frame(endpoint{entry.NewIPv6(source.Addr()), portMAC}, endpoint{entry.NewIPv6(destination.Addr()), mac}, defaultTTL, protocol, transport)
+	}
+	header := newIPHeader(entry.NewIP(source.Addr()), entry.NewIP(destination.Addr()), protocol)
 	_ = transport.SetNetworkLayerForChecksum(header) // It accepts IPv4.
-	return encodeFrame(portMAC, prefix|entry.MAC(connection.Mark), layers.EthernetTypeIPv4, header, transport)
+	return encodeFrame(portMAC, mac, layers.EthernetTypeIPv4, header, transport)
 }

@@ -33,6 +33,10 @@ type localPort struct {
 	// ips starts with the port's first IP.
 	ips   []entry.IP
 	pairs []entry.Prefix
+	// ipv6Sources is sorted by index, and empty without IPv6.
+	ipv6Sources []entry.IPv6Source
+	// ipv6Owner is that of the port's entry.IPv6LocalNeighbor entries, if it has any.
+	ipv6Owner entry.Owner
 	// metadataIP is 0 unless the network has metadata.
 	metadataIP entry.IP
 	// migration is zero unless the port arrives or leaves.
@@ -81,6 +85,10 @@ func (r *Responder) buildLocalView() *localView {
 		case entry.KindPortAddressPair:
 			port := getPort(record.PortAddressPair().Slot)
 			port.pairs = append(port.pairs, record.PortAddressPair().Prefix)
+		case entry.KindIPv6Source:
+			getPort(record.IPv6Source().Slot).addIPv6Source(record.IPv6Source())
+		case entry.KindIPv6LocalNeighbor:
+			getPort(record.IPv6LocalNeighbor().Slot).ipv6Owner = record.IPv6LocalNeighbor().Owner
 		case entry.KindPortIP:
 			address := record.PortIP()
 			getPort(address.Slot).interfaceMAC = address.MAC

@@ -22,7 +22,7 @@ import (
 func encodeProbe(ip entry.IP) []byte { return encodeARPRequest(Neighbor{MAC: agentMAC}, ip) }
 
 func (r *Responder) probeLocalCandidates(local *localView, network *networkView, key flow.LearnedKey) error {
-	return r.sendToPorts(local.selectSlots(key.Network, func(port *localPort) bool { return network.isCandidate(key.IP, port.mac) }), encodeProbe(key.IP))
+	return r.sendToPorts(local.selectSlots(key.Network, func(port *localPort) bool { return network.mayHold(key, port.mac) }), encodeGuestProbe(key))
 }
 
 // putDelivery makes port receive the packets for the address of guest with the MAC of guest.
@@ -108,18 +108,18 @@ func (r *Responder) learnFromTunnel(packet *Packet) error {
 func (r *Responder) confirmHolders(local *localView, number uint32, host entry.IP) (err error) {
 	network := r.readNetworkView(number)
 	var guests []entry.MAC
-	for mac := range network.prefixes {
+	for _, mac := range network.listPortsWithPairs() {
 		if network.locations[mac] == host || network.targets[mac] == host {
 			guests = append(guests, mac)
 		}
 	}
 	for key := range r.learned[number] {
 		switch {
-		case key.Slot != 0 || !slices.ContainsFunc(guests, func(mac entry.MAC) bool { return network.isCandidate(key.IP, mac) }):
+		case key.Slot != 0 || !slices.ContainsFunc(guests, func(mac entry.MAC) bool { return network.mayHold(key, mac) }):
 		case host == local.host.TunnelIP:
 			err = errors.Join(err, r.probeLocalCandidates(local, network, key))
 		default:
-			err = errors.Join(err, r.sendToHosts(local, number, []entry.IP{host}, encodeProbe(key.IP)))
+			err = errors.Join(err, r.sendToHosts(local, number, []entry.IP{host}, encodeAgentProbe(key)))
 		}
 	}
 	for _, migration := range local.migrations {
@@ -153,9 +153,9 @@ func (r *Responder) sendDeliveries(local *localView, migration entry.PortMigrati
 // answerProbe asks the guests only if no local one has recently confirmed the address, so that their load does not grow with the askers.
 func (r *Responder) answerProbe(local *localView, network *networkView, key flow.LearnedKey, asker entry.IP) error {
 	if learned := r.learned[key.Network][key]; learned != nil && learned.age <= refreshAge && local.findPort(key.Network, learned.macs[0]) != nil {
-		return r.sendToHosts(local, key.Network, []entry.IP{asker}, encodeARPRequest(Neighbor{key.Network, key.IP, learned.macs[0]}, key.IP))
+		return r.sendToHosts(local, key.Network, []entry.IP{asker}, encodeHolder(key, learned.macs[0]))
 	}
-	if len(local.selectSlots(key.Network, func(port *localPort) bool { return network.isCandidate(key.IP, port.mac) })) == 0 {
+	if len(local.selectSlots(key.Network, func(port *localPort) bool { return network.mayHold(key, port.mac) })) == 0 {
 		return nil
 	}
 	isNew := r.queries[key] == nil

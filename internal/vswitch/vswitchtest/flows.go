@@ -30,6 +30,7 @@ func NewConvertedSampleTable() []flow.Flow {
 			flow.NewIPv6Route(1<<32-1, entry.IPv6Route{Destination: host, Network: entry.MaxNetwork, NextHop: ip}),
 			flow.NewIPv6Route(1, entry.IPv6Route{Destination: entry.IPv6Prefix{IP: entry.IPv6{High: ip.High}, Length: 65}, Connected: true, Network: 1}))
 	}
+	flows = append(flows, newIPv6Samples()...)
 	subnet := entry.Prefix{IP: 0xc6336400, Length: 24}
 	for index, declared := range []interface{ Encode() entry.Entry }{
 		entry.NetworkMTU{MTU: 1450}, entry.NetworkMTU{MTU: 65535, IsProvider: true},
@@ -39,6 +40,26 @@ func NewConvertedSampleTable() []flow.Flow {
 		flows = flow.AppendDeclared(flows, entry.Record{Partition: entry.NewPartitionID(entry.PartitionServices, entry.MaxNetwork-uint32(index)), Entry: declared.Encode()})
 	}
 	return append(flows, flow.NewIPv6Route(1, entry.IPv6Route{Network: 1, NextHop: entry.IPv6{High: 0xfe80 << 48, Low: 1}}))
+}
+
+func newIPv6Samples() (flows []flow.Flow) {
+	const slot, network, mac = entry.MaxSlot, entry.MaxNetwork, 0xfeffffffffff
+	host := entry.IPv6{High: 0x20010db8 << 32, Low: 1<<64 - 1}.AsPrefix()
+	subnet := entry.IPv6Prefix{IP: entry.IPv6{High: host.IP.High}, Length: 63}
+	for _, declared := range []interface{ Encode() entry.Entry }{
+		entry.IPv6Neighbor{IP: host.IP, MAC: mac, Owner: 1, Tenant: network, IsFixed: true}, entry.IPv6LocalNeighbor{Network: network, IP: host.IP, MAC: mac},
+		entry.IPv6Interface{Network: network, MAC: mac}, entry.IPv6Route{Destination: subnet, Connected: true, Network: network}, entry.IPv6Link{MTU: 65535, IsProvider: true},
+		entry.IPv6Port{Slot: slot, MAC: mac, IsForeign: true, ArrivalNetwork: network}, entry.IPv6Port{Slot: 1, MAC: mac, IsUnfiltered: true},
+		entry.IPv6Source{Slot: slot, Prefix: host, MAC: mac, SelectsMAC: true}, entry.IPv6Source{Slot: slot, Index: 512, Prefix: subnet, MAC: mac, IsPair: true, SelectsMAC: true},
+		entry.IPv6Source{Slot: 1, IsPair: true}, entry.IPv6VirtualPrefix{}, entry.IPv6VirtualPrefix{Prefix: subnet}, entry.IPv6VirtualPrefix{Prefix: host, Tenant: network},
+		entry.IPv6Member{IP: host.IP, Tenant: network, GroupIndex: slot}, entry.IPv6Member{IP: host.IP, Tenant: 1, GroupIndex: 1, IsInProvider: true},
+		entry.IPv6Rule{}, entry.IPv6Rule{Rule: entry.Rule{Protocol: entry.ProtocolICMPCode, Detail: 128 << 8}, RemotePrefix: subnet},
+		entry.IPv6Rule{Rule: entry.Rule{Egress: true, Protocol: entry.ProtocolUDP, PortPrefixLength: 6, HasVersion4Flows: true}, RemotePrefix: host},
+		entry.IPv6Rule{Rule: entry.Rule{Protocol: entry.ProtocolTCP, Port: 443, PortPrefixLength: 16, RemoteGroup: network, RemoteGroupIndex: slot, HasVersion4Flows: true}},
+	} {
+		flows = flow.AppendDeclared(flows, entry.Record{Partition: entry.NewPartitionID(entry.PartitionDestinations, network), Entry: declared.Encode()})
+	}
+	return flows
 }
 
 // ListSampleTables returns NewSampleTable and NewConvertedSampleTable.

@@ -50,7 +50,7 @@ func (c *Connection) ListValidLearned() (rules []flow.Rule, hasInvalid bool, err
 		decoded, _ := current.decodeRule()
 		key, macs := flow.ParseLearned(decoded)
 		rule := key.NewRule(macs)
-		if encoded := EncodeRule(rule); encoded.ComputeID() == current.ComputeID() && bytes.Equal(encoded.Instructions, current.Instructions) && (len(macs) > 0 || key.IP == flow.VRRPGroup) {
+		if encoded := EncodeRule(rule); encoded.ComputeID() == current.ComputeID() && bytes.Equal(encoded.Instructions, current.Instructions) && (len(macs) > 0 || key.IsGroup()) {
 			rules = append(rules, rule)
 		} else {
 			hasInvalid = true
