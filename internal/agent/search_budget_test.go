@@ -69,7 +69,7 @@ func TestControllersWithoutWeightAreReachedInTime(t *testing.T) {
 
 func TestWelcomeWithoutAHypervisorCountKeepsTheLastOne(t *testing.T) {
 	m := newSteadyModel(t, 1, 5)
-	a := &Agent{selector: m.selector, lifetime: t.Context(), timer: time.NewTimer(time.Hour), startTime: time.Now()}
+	a := &Agent{table: &table{}, selector: m.selector, lifetime: t.Context(), timer: time.NewTimer(time.Hour), startTime: time.Now()}
 	masterLink := &link{agent: a, contact: m.selector.master.contact}
 	a.session = &session{link: masterLink}
 	for _, hypervisorCount := range []uint32{4000, 0} {

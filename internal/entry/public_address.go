@@ -3,7 +3,7 @@ package entry
 // From feature version 5, the public addresses of a provider network, which are its floating IPs and the IPs of
 // other tenants' ports, are not in its PartitionNetwork. See journal/public-addresses.md.
 
-// LocalAddress, in PartitionLocalPorts, is an IP of a local port in another tenant's provider network.
+// LocalAddress, in PartitionLocalPorts, is an IP of a local port in another tenant's provider network, or that of a LocalGateway.
 // It is stored as a Neighbor with RoleLocal, whose ForeignTenant is the network.
 type LocalAddress struct {
 	Network uint32

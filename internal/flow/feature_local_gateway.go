@@ -23,7 +23,10 @@ var (
 	matchGatewayUntranslated = matchExact(registerHolder, holderUntranslated)
 
 	// leaveGateway needs the gateway's network, slot and source MAC. Conntrack has already translated any fragments.
-	leaveGateway = []Action{Untrack{}, SetField{RegisterPhase, phaseSourceTranslated}, SetField{RegisterRequest, 0}, SetField{RegisterMTU, mtuProviderChecked}, Resubmit{TableOutbound}}
+	leaveGateway = []Action{
+		Untrack{}, SetField{RegisterPhase, phaseSourceTranslated}, SetField{RegisterRequest, 0}, SetField{RegisterMTU, mtuProviderChecked},
+		SetField{RegisterOrigin, originVerified}, SetField{registerPeer, 0}, Resubmit{TableOutbound},
+	}
 	// checkOutsideSource sets RegisterOwner if the source is in a CIDR of the router.
 	checkOutsideSource = []Action{
 		Untrack{}, SetField{registerHolder, holderUntranslated}, SetField{RegisterOwner, 0}, Move{FieldSourceIP, RegisterNeighborIP}, Push{RegisterNetwork},
@@ -173,6 +176,5 @@ func compileLocalGateway(record entry.Record) flowList {
 		outbound, inbound, newFlow(shapeGatewayTunnel, router, address, 0), newFlow(shapeGatewayZone, slot, router, address),
 		newFlow(shapeGatewayInput, address, 0, router), newFlow(shapeGatewayEntry, router, 0, slot), newFlow(shapeGatewayEcho, router, ip, 0),
 		newFlow(shapeGatewayARP, address, 0, arpValue), newFlow(shapeGatewayConflict, address, 0, slot), newFlow(shapePortAgent, slot, 0, 0),
-		NewNeighbor(gateway.Network, entry.Neighbor{IP: gateway.IP, MAC: entry.GetFloatingMAC(gateway.IP), Role: entry.RoleBound}),
 	}
 }

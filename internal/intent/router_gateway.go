@@ -277,3 +277,9 @@ func (g *Gateway) countRouterEntries() int {
 	}
 	return 1 + len(g.Candidates) + len(g.FormerTunnelIPs)
 }
+
+// GetGatewayAddress returns the IPv4 address of r.Gateway, with an owner that does not depend on the hypervisor that holds it.
+func (r *Router) GetGatewayAddress() entry.LocalAddress {
+	network, ip := r.Gateway.Network, r.Gateway.IP
+	return entry.LocalAddress{Network: network, IP: ip, MAC: entry.GetFloatingMAC(ip), Owner: entry.ComputeOwner(r.ID, r.Number, network, r.Tenant)}
+}

@@ -20,6 +20,7 @@ func (c *derivation) addGateway(router *intent.Router) {
 			IsSNATDisabled: gateway.IsSNATDisabled, IsSoleCandidate: len(gateway.Candidates) == 1,
 		}.Encode())
 		c.addEntry(local, entry.GatewayZone{Slot: candidate.Slot, Tenant: router.Tenant, Generation: gateway.Generation}.Encode())
+		c.addEntry(local, router.GetGatewayAddress().Encode())
 		c.addDependency(local, partition)
 		c.addDependency(local, entry.NewPartitionID(entry.PartitionServices, gateway.Network))
 	}

@@ -199,6 +199,7 @@ func emitGatewayEntries(router *intent.Router, id entry.PartitionID, emit func(e
 			Slot: gateway.GetSlot(id.Number()), Router: router.Number, Network: gateway.Network, IP: gateway.IP,
 			IsSNATDisabled: gateway.IsSNATDisabled, IsSoleCandidate: len(gateway.Candidates) == 1,
 		}.Encode())
+		emit(router.GetGatewayAddress().Encode())
 		return
 	}
 	emit(entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())

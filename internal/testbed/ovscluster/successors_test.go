@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 )
@@ -152,4 +154,52 @@ func (s *site) waitForConnections(t *testing.T, hostIndex int, tuples ...string)
 		entries := s.hosts[hostIndex].MustRun(t, "ovs-appctl dpctl/dump-conntrack")
 		return !slices.ContainsFunc(tuples, func(tuple string) bool { return !strings.Contains(entries, tuple) })
 	})
+}
+
+func TestPublicAddressThatPassesBetweenAFloatingIPAndAGatewayKeepsNoConnection(t *testing.T) {
+	clustertest.RunInParallel(t)
+	const address = "198.51.100.10"
+	s := newProviderSite(t)
+	s.shareNetwork(t)
+	blue := newTenant("blue")
+	s.applyIntent(t, slices.Concat(blue, newClientGroup())...)
+	former, successor := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 0, "blue-1", "10.0.1.10", "blue-open")
+	s.putFloatingIP(t, address, former)
+	formerEnd, successorEnd := former.openFloatingEndpoint(t, address, 5000), successor.openFloatingEndpoint(t, address, 5000)
+	clientEnds := map[string]*endpoint{}
+	for hostIndex, suffix := range []string{"20", "21"} {
+		behindFloatingIP := s.addMachine(t, hostIndex, "red-2", "10.0.2."+suffix, "client")
+		s.putFloatingIP(t, "198.51.100."+suffix, behindFloatingIP)
+		clientEnds["floating IP "+suffix] = behindFloatingIP.openFloatingEndpoint(t, "198.51.100."+suffix, 5000)
+		direct := s.addMachine(t, hostIndex, "public", "198.51.100.1"+suffix, "client")
+		clientEnds["provider port 1"+suffix] = direct.openEndpoint(t, direct.ip, 5000)
+	}
+	for _, clientEnd := range clientEnds {
+		for range 2 { // The second exchange has the owner in its entry.
+			clientEnd.requireExchange(t, formerEnd)
+		}
+	}
+
+	getRouter(blue).Gateway = &holdfastv1.Gateway{Network: "public", Ips: []string{address}, Hypervisors: []string{"hv-0"}}
+	s.applyIntent(t, intenttest.Delete(intent.KindFloatingIP, address), intenttest.Put(getRouter(blue)))
+	successor.waitForPing(t, s.outside)
+	s.purgeCachedFlows(t)
+	for name, clientEnd := range clientEnds {
+		t.Run(name, func(t *testing.T) { require.False(t, successorEnd.canReach(t, clientEnd, silenceDuration)) })
+	}
+
+	// Those datagrams have opened the gateway's connections, so the clients can open theirs.
+	for _, clientEnd := range clientEnds {
+		for range 2 {
+			clientEnd.requireExchange(t, successorEnd)
+		}
+	}
+	red := newTenant("red")
+	getRouter(red).Gateway, getRouter(blue).Gateway = &holdfastv1.Gateway{Network: "public", Ips: []string{address}, Hypervisors: []string{"hv-1"}}, nil
+	s.applyIntent(t, intenttest.Put(getRouter(blue)), intenttest.Put(getRouter(red)))
+	former.waitForPing(t, s.outside)
+	s.purgeCachedFlows(t)
+	for name, clientEnd := range clientEnds {
+		t.Run("next gateway and "+name, func(t *testing.T) { require.False(t, formerEnd.canReach(t, clientEnd, silenceDuration)) })
+	}
 }
