@@ -51,6 +51,8 @@ type Config struct {
 	Hypervisor string
 	// TunnelIP, unless zero, is reported to the master for the hypervisor's registration.
 	TunnelIP entry.IP
+	// PhysicalNetworks is reported likewise, for the choice of a gateway's hypervisors.
+	PhysicalNetworks []string
 	// Controllers are the seeds. The agent learns the others from them.
 	Controllers []Controller
 	Credentials *pki.Credentials

@@ -77,7 +77,7 @@ func (s *session) newHello(isForBackup bool) *protocol.Hello {
 	a := s.agent
 	encoding := a.config.Tuning.SnapshotEncoding
 	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
-	hello.TunnelIp = uint32(a.config.TunnelIP)
+	hello.TunnelIp, hello.PhysicalNetworks = uint32(a.config.TunnelIP), a.config.PhysicalNetworks
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
 	hello.AcceptsDatagrams, hello.FollowsMismatch = true, a.needsFullSnapshot
 	a.table.fillHello(hello, encoding != SnapshotFull && !a.needsFullSnapshot, isForBackup)

@@ -124,6 +124,7 @@ func newAgentCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		config.PhysicalNetworks = switchOptions.listPhysicalNetworks()
 		config.Credentials, err = pki.LoadCredentials(files)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -29,6 +30,12 @@ func addSwitchFlags(flags *pflag.FlagSet) *switchOptions {
 	flags.StringSliceVar(&options.bridgeMappings, "bridge-mappings", nil, "PHYSICAL_NETWORK:BRIDGE pairs: the existing bridges that lead to provider networks")
 	options.metadata.addFlags(flags)
 	return options
+}
+
+// listPhysicalNetworks returns nil if --bridge-mappings is invalid, which openSwitch reports.
+func (o *switchOptions) listPhysicalNetworks() []string {
+	mappings, _ := ovs.ParseBridgeMappings(o.bridgeMappings, o.ovs.Bridge)
+	return slices.Sorted(maps.Keys(mappings))
 }
 
 // openSwitch waits for Open vSwitch until ctx ends. closeSwitch leaves the flows in place.

@@ -145,7 +145,7 @@ func (c *controller) listLocalAgents(sessions []session.Info) []*holdfastv1.Agen
 			Epoch: info.Epoch, Version: info.Version, HoldReason: info.HoldReason, SwitchError: info.SwitchError,
 			Duplicate: info.DuplicateIdentity, RemoteAddress: info.Address, FlowCount: info.FlowCount,
 			Problems:     exportProblems(info.Hypervisor, info.Health),
-			BuildVersion: info.Release.BuildVersion, SupportedFeatureVersion: info.Release.FeatureVersion,
+			BuildVersion: info.Release.BuildVersion, SupportedFeatureVersion: info.Release.FeatureVersion, ReportedPhysicalNetworks: info.PhysicalNetworks,
 		}
 		if info.TunnelIP != 0 {
 			agents[position].ReportedTunnelIp = info.TunnelIP.String()

@@ -1013,6 +1013,8 @@ type Hello struct {
 	LastKeys          []uint64 `protobuf:"fixed64,32,rep,packed,name=last_keys,json=lastKeys,proto3" json:"last_keys,omitempty"`
 	// Optional in version 4. The agent's --tunnel-ip, which only the API passes on.
 	TunnelIp uint32 `protobuf:"fixed32,60,opt,name=tunnel_ip,json=tunnelIp,proto3" json:"tunnel_ip,omitempty"`
+	// Likewise the physical networks of its --bridge-mappings.
+	PhysicalNetworks []string `protobuf:"bytes,65,rep,name=physical_networks,json=physicalNetworks,proto3" json:"physical_networks,omitempty"`
 	// Version 4. Unless 0, the history ID of switch_version. The Hello then lists no partitions, and asks a backup for a continuation.
 	ContinuedHistory uint64 `protobuf:"fixed64,40,opt,name=continued_history,json=continuedHistory,proto3" json:"continued_history,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1166,6 +1168,13 @@ func (x *Hello) GetTunnelIp() uint32 {
 		return x.TunnelIp
 	}
 	return 0
+}
+
+func (x *Hello) GetPhysicalNetworks() []string {
+	if x != nil {
+		return x.PhysicalNetworks
+	}
+	return nil
 }
 
 func (x *Hello) GetContinuedHistory() uint64 {
@@ -2362,7 +2371,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x03 \x01(\bR\tisStalled\"\xc4\x05\n" +
+	"is_stalled\x18\x03 \x01(\bR\tisStalled\"\xf1\x05\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -2388,6 +2397,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x12resumed_partitions\x18\x1f \x03(\x04R\x11resumedPartitions\x12\x1b\n" +
 	"\tlast_keys\x18  \x03(\x06R\blastKeys\x12\x1b\n" +
 	"\ttunnel_ip\x18< \x01(\aR\btunnelIp\x12+\n" +
+	"\x11physical_networks\x18A \x03(\tR\x10physicalNetworks\x12+\n" +
 	"\x11continued_history\x18( \x01(\x06R\x10continuedHistory\"\xe0\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +

@@ -248,6 +248,11 @@ func (m *Hello) CloneVT() *Hello {
 		copy(tmpContainer, rhs)
 		r.LastKeys = tmpContainer
 	}
+	if rhs := m.PhysicalNetworks; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PhysicalNetworks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1012,6 +1017,15 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	}
 	if this.TunnelIp != that.TunnelIp {
 		return false
+	}
+	if len(this.PhysicalNetworks) != len(that.PhysicalNetworks) {
+		return false
+	}
+	for i, vx := range this.PhysicalNetworks {
+		vy := that.PhysicalNetworks[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2254,6 +2268,17 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PhysicalNetworks) > 0 {
+		for iNdEx := len(m.PhysicalNetworks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PhysicalNetworks[iNdEx])
+			copy(dAtA[i:], m.PhysicalNetworks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PhysicalNetworks[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if m.TunnelIp != 0 {
 		i -= 4
@@ -3712,6 +3737,12 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.TunnelIp != 0 {
 		n += 6
+	}
+	if len(m.PhysicalNetworks) > 0 {
+		for _, s := range m.PhysicalNetworks {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6281,6 +6312,38 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TunnelIp = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 65:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PhysicalNetworks", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PhysicalNetworks = append(m.PhysicalNetworks, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -99,10 +99,11 @@ type connection struct {
 	lostCount int
 	lag       lagState
 
-	release      Release // From the last Hello.
-	tunnelIP     uint32
-	inventory    *view.Inventory
-	acquireNonce uint64
+	release          Release // From the last Hello.
+	tunnelIP         uint32
+	physicalNetworks []string
+	inventory        *view.Inventory
+	acquireNonce     uint64
 	// isContinuation means that subscriber is from a binding, and has no snapshot.
 	isContinuation bool
 	// awaitsSubscription means that the connection is in Server.subscriptionQueue, and awaitsSnapshot that no round has started its snapshot.

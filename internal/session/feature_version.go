@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
@@ -40,6 +41,17 @@ func getRelease(hello *protocol.Hello) Release {
 	const maxBuildVersionLength = 64
 	version, _ := hello.NegotiateVersion()
 	return Release{fmt.Sprintf("%.*s", maxBuildVersionLength, hello.BuildVersion), version, hello.SupportedFeatureVersion}
+}
+
+// getPhysicalNetworks bounds what one agent can add to the list of all agents.
+func getPhysicalNetworks(hello *protocol.Hello) (names []string) {
+	const maxCount, maxLength = 32, 255
+	for _, name := range hello.PhysicalNetworks {
+		if len(names) < maxCount && len(name) <= maxLength && utf8.ValidString(name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // SetFeatureVersion ends the sessions of the agents that lack featureVersion,

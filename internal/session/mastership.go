@@ -53,6 +53,7 @@ func (srv *Server) handleHello(c *connection, hello *protocol.Hello, inventory *
 		return nil
 	}
 	c.release, c.acceptsDatagrams, c.tunnelIP = getRelease(hello), hello.AcceptsDatagrams, hello.TunnelIp
+	c.physicalNetworks = getPhysicalNetworks(hello)
 	if c.isOutdated() {
 		c.refuseOutdated()
 		return nil

@@ -19,6 +19,8 @@ type Info struct {
 	Release    Release
 	// TunnelIP is the one that the agent reports, or 0.
 	TunnelIP entry.IP
+	// PhysicalNetworks has those that the agent reports. It must not be modified.
+	PhysicalNetworks []string
 	// SentVersion is the last version sent or queued; Version is the last that the switch is known to hold.
 	SentVersion uint64
 	Version     uint64
@@ -91,7 +93,7 @@ func (srv *Server) ListSessions() []Info {
 			returnLag = srv.versions.getUnreachedAge(c.switchVersion, now)
 		}
 		infos = append(infos, Info{
-			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release, TunnelIP: entry.IP(c.tunnelIP),
+			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release, TunnelIP: entry.IP(c.tunnelIP), PhysicalNetworks: c.physicalNetworks,
 			SentVersion: sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
 			ReturnLag: returnLag, HelloVersion: c.switchVersion, PreviousEpoch: c.previousEpoch,
 			UnreachedEpochAge: srv.epochs[c.hypervisor].getUnreachedAge(max(c.probe.Version, c.switchVersion), now),

@@ -142,8 +142,10 @@ type AgentStatus struct {
 	InMaintenance bool `protobuf:"varint,15,opt,name=in_maintenance,json=inMaintenance,proto3" json:"in_maintenance,omitempty"`
 	// The agent's --tunnel-ip, if any, with which a cloud's software can register the hypervisor. It affects no flow.
 	ReportedTunnelIp string `protobuf:"bytes,30,opt,name=reported_tunnel_ip,json=reportedTunnelIp,proto3" json:"reported_tunnel_ip,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The physical networks of the agent's --bridge-mappings, with which such software can choose the hypervisors of a gateway.
+	ReportedPhysicalNetworks []string `protobuf:"bytes,35,rep,name=reported_physical_networks,json=reportedPhysicalNetworks,proto3" json:"reported_physical_networks,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *AgentStatus) Reset() {
@@ -286,6 +288,13 @@ func (x *AgentStatus) GetReportedTunnelIp() string {
 		return x.ReportedTunnelIp
 	}
 	return ""
+}
+
+func (x *AgentStatus) GetReportedPhysicalNetworks() []string {
+	if x != nil {
+		return x.ReportedPhysicalNetworks
+	}
+	return nil
 }
 
 type ListFlowsRequest struct {
@@ -1337,7 +1346,7 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\x11ListAgentsRequest\"\x7f\n" +
 	"\x12ListAgentsResponse\x120\n" +
 	"\x06agents\x18\x01 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x127\n" +
-	"\x17unreachable_controllers\x18\x02 \x03(\tR\x16unreachableControllers\"\xc1\x04\n" +
+	"\x17unreachable_controllers\x18\x02 \x03(\tR\x16unreachableControllers\"\xff\x04\n" +
 	"\vAgentStatus\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1361,7 +1370,8 @@ const file_api_holdfast_v1_switch_service_proto_rawDesc = "" +
 	"\x19supported_feature_version\x18\r \x01(\rR\x17supportedFeatureVersion\x126\n" +
 	"\bproblems\x18\x0e \x03(\v2\x1a.holdfast.v1.SwitchProblemR\bproblems\x12%\n" +
 	"\x0ein_maintenance\x18\x0f \x01(\bR\rinMaintenance\x12,\n" +
-	"\x12reported_tunnel_ip\x18\x1e \x01(\tR\x10reportedTunnelIp\"L\n" +
+	"\x12reported_tunnel_ip\x18\x1e \x01(\tR\x10reportedTunnelIp\x12<\n" +
+	"\x1areported_physical_networks\x18# \x03(\tR\x18reportedPhysicalNetworks\"L\n" +
 	"\x10ListFlowsRequest\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +

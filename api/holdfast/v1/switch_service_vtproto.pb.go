@@ -90,6 +90,11 @@ func (m *AgentStatus) CloneVT() *AgentStatus {
 		}
 		r.Problems = tmpContainer
 	}
+	if rhs := m.ReportedPhysicalNetworks; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReportedPhysicalNetworks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -594,6 +599,15 @@ func (this *AgentStatus) EqualVT(that *AgentStatus) bool {
 	}
 	if this.ReportedTunnelIp != that.ReportedTunnelIp {
 		return false
+	}
+	if len(this.ReportedPhysicalNetworks) != len(that.ReportedPhysicalNetworks) {
+		return false
+	}
+	for i, vx := range this.ReportedPhysicalNetworks {
+		vy := that.ReportedPhysicalNetworks[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1267,6 +1281,17 @@ func (m *AgentStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ReportedPhysicalNetworks) > 0 {
+		for iNdEx := len(m.ReportedPhysicalNetworks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReportedPhysicalNetworks[iNdEx])
+			copy(dAtA[i:], m.ReportedPhysicalNetworks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReportedPhysicalNetworks[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.ReportedTunnelIp) > 0 {
 		i -= len(m.ReportedTunnelIp)
@@ -2413,6 +2438,12 @@ func (m *AgentStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.ReportedPhysicalNetworks) > 0 {
+		for _, s := range m.ReportedPhysicalNetworks {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3428,6 +3459,38 @@ func (m *AgentStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReportedTunnelIp = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 35:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedPhysicalNetworks", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportedPhysicalNetworks = append(m.ReportedPhysicalNetworks, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
