@@ -38,13 +38,8 @@ func NewMissValues(matches []Match, frame []byte) (values Values) {
 }
 
 // NewReplayActions restores the pipeline fields of a packet that missed at p, and repeats its stage.
-func (p MissPoint) NewReplayActions(values *Values) (actions []Action) {
-	for field := FieldRegister0; field <= FieldMetadata; field++ {
-		if value := values[field].Low; value != 0 {
-			actions = append(actions, SetField{field, value})
-		}
-	}
-	return append(actions, Resubmit{p.ReplayTable})
+func (p MissPoint) NewReplayActions(values *Values) []Action {
+	return append(values.newRestoreActions(), Resubmit{p.ReplayTable})
 }
 
 // GetAddressLookup returns the match of the neighbor flows, in any network, that has the address of a member's or a

@@ -126,14 +126,19 @@ func NewPacketFields(matches []Match) (packetFields [FieldCount]uint64) {
 }
 
 // NewResumeActions returns the actions that restore the pipeline fields of a result of NewPacketFields, in the layout in which they arrived.
-func NewResumeActions(packetFields *[FieldCount]uint64) (actions []Action) {
+func NewResumeActions(packetFields *[FieldCount]uint64) []Action {
 	var values Values
 	for field := range values {
 		values[field].Low = packetFields[field]
 	}
 	values.Set(values.FindRequestField(), Bits{Low: packetFields[RegisterRequest]})
+	return values.newRestoreActions()
+}
+
+// newRestoreActions sets the registers, the tunnel fields and the metadata that are not 0.
+func (v *Values) newRestoreActions() (actions []Action) {
 	for field := FieldRegister0; field <= FieldMetadata; field++ {
-		if value := values[field].Low; value != 0 {
+		if value := v[field].Low; value != 0 {
 			actions = append(actions, SetField{field, value})
 		}
 	}

@@ -21,9 +21,9 @@ import (
 const learnedCheckFactor = 20
 
 // learnedTable is a responder.Switch that remembers the learned flows. No packet
-// reveals that they were changed, lost in a restart of ovs-vswitchd, or restored by ovs-ctl. It outlives its Connection.
+// reveals that they were changed, lost in a restart of ovs-vswitchd, or restored by ovs-ctl. It outlives its learnedWriter.
 type learnedTable struct {
-	*openflow.Connection
+	*learnedWriter
 	rules     map[openflow.FlowID]flow.Rule
 	nextCheck time.Time
 	// monitor is the link whose flow monitor has run since before the last check.
@@ -78,9 +78,11 @@ func (t *learnedTable) saveRules() error {
 
 // PutLearned implements responder.Switch.
 func (t *learnedTable) PutLearned(rule flow.Rule) error {
-	err := t.Connection.PutLearned(rule)
+	id := openflow.EncodeRule(rule).ComputeID()
+	_, isInstalled := t.rules[id]
+	err := t.writeRule(rule, false, isInstalled)
 	if err == nil {
-		t.rules[openflow.EncodeRule(rule).ComputeID()], t.isUnsaved = rule, true
+		t.rules[id], t.isUnsaved = rule, true
 	}
 	return err
 }
@@ -89,7 +91,7 @@ func (t *learnedTable) PutLearned(rule flow.Rule) error {
 func (t *learnedTable) DeleteLearned(rule flow.Rule) error {
 	delete(t.rules, openflow.EncodeRule(rule).ComputeID())
 	t.isUnsaved = true
-	return t.Connection.DeleteLearned(rule)
+	return t.writeRule(rule, true, true)
 }
 
 func (t *learnedTable) listRules() []flow.Rule { return slices.Collect(maps.Values(t.rules)) }
@@ -109,6 +111,9 @@ func (t *learnedTable) repairFlowsIfDue(monitor *link, mayWrite bool) (isChanged
 // repairFlows writes the remembered flows that the switch lacks and deletes invalid ones, if mayWrite. It remembers
 // the switch's other flows, and reports whether a Responder must therefore start again from listRules.
 func (t *learnedTable) repairFlows(mayWrite bool) (isChanged bool, err error) {
+	if err := t.writeHeld(); err != nil {
+		return false, err
+	}
 	start := time.Now()
 	installed, hasInvalid, err := t.ListValidLearned()
 	if err != nil {

@@ -102,10 +102,15 @@ func (s *Switch) ReplayMiss(miss *vswitch.Miss) error {
 	if index < 0 {
 		return fmt.Errorf("table %d reports no misses", miss.Table)
 	}
+	inPort := uint32(miss.Fields[flow.FieldInPort].Low)
+	// A patch port is unknown to the datapath, which would drop the packet when conntrack returns it.
+	if input := (*s.boundInterfaces.Load())[inPort]; input != nil && input.isPatch() && miss.Fields[flow.FieldEthType].Low != flow.EthTypeARP {
+		inPort = flow.PortAgent
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.link == nil {
 		return errDisconnected
 	}
-	return s.link.SendPacket(uint32(miss.Fields[flow.FieldInPort].Low), flow.MissPoints[index].NewReplayActions(&miss.Fields), miss.Frame)
+	return s.link.SendPacket(inPort, flow.MissPoints[index].NewReplayActions(&miss.Fields), miss.Frame)
 }

@@ -84,7 +84,7 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, connection.Close)()
-	learned.Connection, learned.monitor = connection, s.liveLink.Load()
+	learned.learnedWriter, learned.monitor = newLearnedWriter(s, connection), s.liveLink.Load()
 	learned.forgetHolders()
 	if _, err := learned.repairFlows(s.isOwned.Load()); err != nil {
 		learned.monitor = nil // The first tick repeats it, unless the connection has ended.
@@ -114,6 +114,8 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 				changes = append(changes, <-s.changedNeighbors...)
 			}
 			err = handler.HandleWrite(changes)
+		case <-learned.timer.C:
+			err = learned.writeHeld()
 		case <-s.localSignal:
 			err = handler.HandleWrite(nil)
 		case <-ticks:

@@ -106,14 +106,16 @@ func (s *Scheduler) markUrgent(urgent *change) {
 	}
 }
 
+// getNextSlot returns the time of the write after lastWrite, if revalidations of cost may take share of one core.
+func getNextSlot(lastWrite time.Time, cost time.Duration, share float64) time.Time {
+	return lastWrite.Add(min(MaxDelay, time.Duration(float64(cost)/share)))
+}
+
 // GetDueTime returns when the pending write is due. If that is after now, the
 // caller must call it again by nextCall, and after each call of another method.
 func (s *Scheduler) GetDueTime(now time.Time) (due, nextCall time.Time) {
 	cost := s.cache.GetRevalidationCost()
-	getSlot := func(share float64) time.Time {
-		return s.lastWrite.Add(min(MaxDelay, time.Duration(float64(cost)/share)))
-	}
-	due = getSlot(batchShare)
+	due = getNextSlot(s.lastWrite, cost, batchShare)
 	if !s.HasPending() || !due.After(now) {
 		return now, now
 	}
@@ -130,7 +132,7 @@ func (s *Scheduler) GetDueTime(now time.Time) (due, nextCall time.Time) {
 	case s.isImmediate:
 		due = now
 	case s.isThrottled:
-		due = getSlot(throttledShare)
+		due = getNextSlot(s.lastWrite, cost, throttledShare)
 	}
 	if !nextCheck.IsZero() && nextCheck.Before(due) {
 		return due, nextCheck

@@ -10,32 +10,45 @@ import (
 // learnedCookie marks the flows of a flow.LearnedKey. CountFlows and the flow monitor omit them.
 const learnedCookie = 0x484c << 48 // "HL"
 
-// IsLearned reports whether PutLearned or WriteHolders has written f.
+// IsLearned reports whether WriteLearned or WriteHolders has written f.
 func (f Flow) IsLearned() bool {
 	return f.Cookie == learnedCookie && flow.Table(f.Table) == flow.TableLearned || f.isHolder()
 }
 
-// PutLearned adds or replaces one flow, outside any bundle.
-func (c *Connection) PutLearned(rule flow.Rule) error { return c.modifyLearned(commandAdd, rule) }
-
-// DeleteLearned deletes the flow with the match of rule.
-func (c *Connection) DeleteLearned(rule flow.Rule) error {
-	return c.modifyLearned(commandDeleteStrict, rule)
+// EncodeLearned returns the flow of a flow.LearnedKey's rule.
+func EncodeLearned(rule flow.Rule) Flow {
+	encoded := EncodeRule(rule)
+	encoded.Cookie = learnedCookie
+	return encoded
 }
 
-func (c *Connection) modifyLearned(command uint8, rule flow.Rule) error {
-	encoded, request := EncodeRule(rule), c.newExchange()
-	encoded.Cookie = learnedCookie
-	request.add(typeFlowMod, appendFlowMod(nil, command, encoded))
+// WriteLearned deletes, adds and replaces flows of EncodeLearned, outside any bundle.
+func (c *Connection) WriteLearned(deletes, puts []Flow) error {
+	request := c.newExchange()
+	for _, deleted := range deletes {
+		request.add(typeFlowMod, appendFlowMod(nil, commandDeleteStrict, deleted))
+	}
+	for _, put := range puts {
+		request.add(typeFlowMod, appendFlowMod(nil, commandAdd, put))
+	}
 	return c.runWithBarrier(request)
 }
 
-// ReplaceLearned atomically replaces all flows of PutLearned with rules.
+// PutLearned is WriteLearned for one rule.
+func (c *Connection) PutLearned(rule flow.Rule) error {
+	return c.WriteLearned(nil, []Flow{EncodeLearned(rule)})
+}
+
+// DeleteLearned deletes the flow with the match of rule.
+func (c *Connection) DeleteLearned(rule flow.Rule) error {
+	return c.WriteLearned([]Flow{EncodeLearned(rule)}, nil)
+}
+
+// ReplaceLearned atomically replaces all flows of WriteLearned with rules.
 func (c *Connection) ReplaceLearned(rules []flow.Rule) error {
 	puts := make([]Flow, len(rules))
 	for index, rule := range rules {
-		puts[index] = EncodeRule(rule)
-		puts[index].Cookie = learnedCookie
+		puts[index] = EncodeLearned(rule)
 	}
 	return c.writeBundle([]Flow{{Table: uint8(flow.TableLearned), Cookie: learnedCookie, SelectsByCookie: true}}, puts)
 }
@@ -44,7 +57,7 @@ func (c *Connection) ReplaceLearned(rules []flow.Rule) error {
 func (c *Connection) ListValidLearned() (rules []flow.Rule, hasInvalid bool, err error) {
 	flows, err := c.DumpFlows(learnedCookie, math.MaxUint64)
 	for _, current := range flows {
-		if !current.IsLearned() {
+		if current, _, _ = current.RemoveMarker(); !current.IsLearned() {
 			continue
 		}
 		decoded, _ := current.decodeRule()
@@ -59,7 +72,7 @@ func (c *Connection) ListValidLearned() (rules []flow.Rule, hasInvalid bool, err
 	return rules, hasInvalid, err
 }
 
-// ListLearned returns the rules that PutLearned has written on any connection.
+// ListLearned returns the rules that WriteLearned has written on any connection.
 func (c *Connection) ListLearned() ([]flow.Rule, error) {
 	rules, _, err := c.ListLearnedWithUse()
 	return rules, err
@@ -78,6 +91,7 @@ func (c *Connection) ListLearnedWithUse() (rules []flow.Rule, packetCounts map[f
 			return nil, nil, err
 		}
 		for _, current := range flows {
+			current, _, _ = current.RemoveMarker()
 			const packetCountOffset = 32 // In struct ofp_flow_stats, which starts with its length.
 			if rule, isExact := current.decodeRule(); isExact && current.IsLearned() {
 				key, _ := flow.ParseLearned(rule)
