@@ -13,10 +13,11 @@ type MissPoint struct {
 // MissPriority is above the flow that drops, and below each other flow that can match at a MissPoint.
 const MissPriority = priorityDefault + 1
 
-// MissPoints lists the MissPoint of the rules, that of the neighbors, and that of the ports' locations.
+// MissPoints lists the MissPoint of the rules, those of the neighbors, and that of the ports' locations.
 var MissPoints = []MissPoint{
 	{TableGroups, nil, TablePortContext},
 	{TableNeighbors, []Match{matchExact(RegisterLookup, lookupNone)}, TableNeighbors},
+	{TableIPv6Neighbors, []Match{matchExact(RegisterLookup, lookupNone)}, TableIPv6Neighbors},
 	{TableRemoteSwitch, nil, TableRemoteSwitch},
 }
 
@@ -42,16 +43,41 @@ func (p MissPoint) NewReplayActions(values *Values) []Action {
 	return append(values.newRestoreActions(), Resubmit{p.ReplayTable})
 }
 
-// GetAddressLookup returns the match of the neighbor flows, in any network, that has the address of a member's or a
-// neighbor's flow. Every tracked packet from or to that address passes one of them, for its owner.
-func (r Rule) GetAddressLookup() (lookup Rule, found bool) {
+// PortAddress is an IPv4 or IPv6 address, with the table of its neighbor flows.
+type PortAddress struct {
+	table Table
+	ip    Bits
+}
+
+// GetPortAddress returns the single address of a member's or a neighbor's flow.
+func (r Rule) GetPortAddress() (address PortAddress, found bool) {
+	var values, masks Values
 	for _, match := range r.Matches {
-		isAddress := match.Field == FieldConntrackSourceIP || match.Field == FieldConntrackDestinationIP || match.Field == RegisterNeighborIP
-		if isAddress && match.IsExact() {
-			return Rule{Table: TableNeighbors, Matches: []Match{matchExact(RegisterNeighborIP, match.Value.Low)}}, true
+		values[match.Field], masks[match.Field] = match.Value, match.Mask
+	}
+	for _, candidate := range [...]struct {
+		neighbors                     Table
+		neighbor, source, destination Field
+	}{
+		{TableNeighbors, RegisterNeighborIP, FieldConntrackSourceIP, FieldConntrackDestinationIP},
+		{TableIPv6Neighbors, RegisterNeighborIPv6, FieldConntrackSourceIPv6, FieldConntrackDestinationIPv6},
+	} {
+		for _, field := range [...]Field{candidate.neighbor, candidate.source, candidate.destination} {
+			if masks.Get(field) == field.FullMask() && (r.Table == candidate.neighbors || r.Table.HasRules() && field != candidate.neighbor) {
+				return PortAddress{candidate.neighbors, values.Get(field)}, true
+			}
 		}
 	}
-	return Rule{}, false
+	return address, false
+}
+
+// NewLookup returns the match of the address's neighbor flows, in any network. Every tracked packet from or to it passes one of them, for its owner.
+func (a PortAddress) NewLookup() Rule {
+	field := RegisterNeighborIP
+	if a.table == TableIPv6Neighbors {
+		field = RegisterNeighborIPv6
+	}
+	return Rule{Table: a.table, Matches: []Match{{field, a.ip, field.FullMask()}}}.normalize()
 }
 
 // GetConjunctionLookup returns the match of the flow that counts the packets of the conjunction that r is a clause of.

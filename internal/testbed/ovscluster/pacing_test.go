@@ -7,11 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
@@ -88,31 +90,101 @@ func (s *site) waitForInput(t *testing.T, version uint64) {
 	})
 }
 
+// pacedSite has a large cache on hv-0, and a third hypervisor without a switch.
+type pacedSite struct {
+	*site
+	unused *holdfastv1.Port
+}
+
+// newPacedSite takes a site with the tenant red.
+func newPacedSite(t *testing.T, base *site) *pacedSite {
+	s := &pacedSite{base, newPort("red-1", netip.MustParseAddr("10.0.1.200"), "hv-1")}
+	s.apply(t, intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-2", TunnelIp: getTunnelIP(2)}))
+	s.fillCache(t)
+	ovstest.WaitUntil(t, "a write has added the miss flows", func() bool {
+		s.apply(t, s.moveUnusedPort())
+		return s.hosts[0].MustRun(t, "ovs-ofctl --no-stats dump-flows br-int cookie=0x484d000000000000/-1") != ""
+	})
+	return s
+}
+
+func (s *pacedSite) apply(t *testing.T, operations ...*holdfastv1.Operation) {
+	require.NoError(t, s.ApplyAndWait(s.ctx, operations...))
+}
+
+func (s *pacedSite) moveUnusedPort() *holdfastv1.Operation {
+	s.unused.Hypervisor = map[string]string{"hv-1": "hv-2", "hv-2": "hv-1"}[s.unused.Hypervisor]
+	return intenttest.Put(s.unused)
+}
+
+// heldChange lets the packets from sender to receiver pass, which table drops after undo.
+type heldChange struct {
+	table            int
+	undo, change     *holdfastv1.Operation
+	sender, receiver *machine
+}
+
+// requireOnlyPacketArrives sends one packet while the agent of hv-0 holds the change.
+func (s *pacedSite) requireOnlyPacketArrives(t *testing.T, held heldChange) {
+	countMisses := func() int {
+		return s.sumNumbers(t, fmt.Sprintf("ovs-ofctl dump-aggregate br-int table=%d,cookie=0x484d000000000000/-1", held.table), `packet_count=(\d+)`)
+	}
+	s.apply(t, held.change)
+	// An attempt can be too slow to find the change held.
+	for attempt, isHeld := 0, false; !isHeld; attempt++ {
+		require.Less(t, attempt, 20)
+		s.apply(t, held.undo, s.moveUnusedPort())
+		s.waitForRevalidation(t)
+		s.hosts[1].MustRun(t, "ovs-appctl upcall/enable-megaflows") // Nothing there may drop the packet by an earlier table.
+		missCount := countMisses()
+		s.apply(t, s.moveUnusedPort())
+		version, err := s.Commit(s.ctx, held.change)
+		require.NoError(t, err)
+		s.waitForInput(t, version)
+		require.NoError(t, s.Agents[1].WaitForVersion(s.ctx, version))
+		require.True(t, held.sender.canSendDatagram(t, held.sender.ip, held.receiver, deliveryTimeout))
+		s.waitForRevalidation(t)
+		isHeld = countMisses() > missCount
+	}
+	if held.table == 30 {
+		s.apply(t, held.undo)
+	}
+}
+
+func withChange(port *holdfastv1.Port, hypervisor string, groups ...string) *holdfastv1.Operation {
+	changed := proto.CloneOf(port)
+	changed.Hypervisor, changed.SecurityGroups = hypervisor, groups
+	return intenttest.Put(changed)
+}
+
+func TestLargeCacheWithIPv6(t *testing.T) {
+	clustertest.RunInParallel(t)
+	base := newSite(t)
+	base.addDualStackTenant(t)
+	base.applyIntent(t, append(newGroup("red", "client"), newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "egress", IpVersion: 6},
+		&holdfastv1.SecurityRule{Direction: "ingress", IpVersion: 6, RemoteGroup: "client"})...)...)
+	local, far := base.addIPv6Machine(t, 0, "red-1", "10.0.1.10", "server"), base.addIPv6Machine(t, 1, "red-2", "10.0.2.10", "open6")
+	local.waitForPing(t, far)
+	s := newPacedSite(t, base)
+	s.requireOnlyPacketArrives(t, heldChange{30, intenttest.Put(far.port), withChange(far.port, "hv-1", "open6", "client"), far, local})
+	s.requireOnlyPacketArrives(t, heldChange{76, intenttest.Delete(intent.KindPort, far.port.Id), intenttest.Put(far.port), local, far})
+}
+
 func TestLargeCache(t *testing.T) {
 	clustertest.RunInParallel(t)
 	testLargeCache(t)
 }
 
 func testLargeCache(t *testing.T) {
-	s := newSite(t)
-	s.applyIntent(t, append(append(newTenant("red"), newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"})...),
-		append(newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "egress"}, &holdfastv1.SecurityRule{Direction: "ingress", RemoteGroup: "client"}),
-			intenttest.Put(&holdfastv1.Hypervisor{Id: "hv-2", TunnelIp: getTunnelIP(2)}))...)...)
-	local, near, far := s.addMachine(t, 0, "red-1", "10.0.1.10", "server"), s.addMachine(t, 1, "red-1", "10.0.1.11", "red-open"), s.addMachine(t, 1, "red-2", "10.0.2.10", "red-open")
+	base := newSite(t)
+	base.applyIntent(t, slices.Concat(newTenant("red"), newGroup("red", "client"),
+		newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "egress"}, &holdfastv1.SecurityRule{Direction: "ingress", RemoteGroup: "client"}))...)
+	local := base.addMachine(t, 0, "red-1", "10.0.1.10", "server")
+	near, far := base.addMachine(t, 1, "red-1", "10.0.1.11", "red-open"), base.addMachine(t, 1, "red-2", "10.0.2.10", "red-open")
 	local.waitForPing(t, near)
 	local.waitForPing(t, far)
 	local.MustRun(t, "ip neighbor replace %s lladdr %s dev eth0 nud permanent", near.ip, near.port.Mac)
-	s.fillCache(t)
-	apply := func(operations ...*holdfastv1.Operation) { require.NoError(t, s.ApplyAndWait(s.ctx, operations...)) }
-	unused := newPort("red-1", netip.MustParseAddr("10.0.1.200"), "hv-1")
-	toggleUnused := func() *holdfastv1.Operation {
-		unused.Hypervisor = map[string]string{"hv-1": "hv-2", "hv-2": "hv-1"}[unused.Hypervisor]
-		return intenttest.Put(unused)
-	}
-	ovstest.WaitUntil(t, "a write has added the miss flows", func() bool {
-		apply(toggleUnused())
-		return s.hosts[0].MustRun(t, "ovs-ofctl --no-stats dump-flows br-int cookie=0x484d000000000000/-1") != ""
-	})
+	s := newPacedSite(t, base)
 
 	t.Run("UnusedChangesShareRevalidations", func(t *testing.T) {
 		const changeCount, minBatchInterval = 60, 80 * time.Millisecond
@@ -121,7 +193,7 @@ func testLargeCache(t *testing.T) {
 			_, err := s.Commit(s.ctx, intenttest.Put(newPort("red-2", netip.AddrFrom4([4]byte{10, 0, 2, byte(100 + index)}), "hv-1", "client")))
 			require.NoError(t, err)
 		}
-		apply(toggleUnused())
+		s.apply(t, s.moveUnusedPort())
 		elapsed := time.Since(start)
 		count := s.readCounter(t, "rev_flow_table") - before
 		t.Logf("%d changes in %s caused %d revalidations", changeCount+1, elapsed, count)
@@ -129,45 +201,14 @@ func testLargeCache(t *testing.T) {
 		require.LessOrEqual(t, count, 2+int(elapsed/minBatchInterval+elapsed/time.Second))
 	})
 
-	withChange := func(port *holdfastv1.Port, hypervisor string, groups ...string) *holdfastv1.Operation {
-		return intenttest.Put(newPort(port.Network, netip.MustParseAddr(port.Ips[0]), hypervisor, groups...))
-	}
 	rule := &holdfastv1.SecurityRule{Id: "late", SecurityGroup: "server", Direction: "ingress", Protocol: "udp"}
-	for name, test := range map[string]struct {
-		table            int
-		undo, change     *holdfastv1.Operation
-		sender, receiver *machine
-	}{
+	for name, held := range map[string]heldChange{
 		"Rule":     {30, intenttest.Delete(intent.KindSecurityRule, rule.Id), intenttest.Put(rule), near, local},
 		"Member":   {30, intenttest.Put(far.port), withChange(far.port, "hv-1", "red-open", "client"), far, local},
 		"Neighbor": {50, intenttest.Delete(intent.KindPort, far.port.Id), intenttest.Put(far.port), local, far},
 		"Location": {65, withChange(near.port, "", "red-open"), intenttest.Put(near.port), local, near},
 	} {
-		t.Run("OnlyPacketGetsAHeld"+name, func(t *testing.T) {
-			countMisses := func() int {
-				return s.sumNumbers(t, fmt.Sprintf("ovs-ofctl dump-aggregate br-int table=%d,cookie=0x484d000000000000/-1", test.table), `packet_count=(\d+)`)
-			}
-			apply(test.change)
-			// An attempt can be too slow to find the change held.
-			for attempt, isHeld := 0, false; !isHeld; attempt++ {
-				require.Less(t, attempt, 20)
-				apply(test.undo, toggleUnused())
-				s.waitForRevalidation(t)
-				s.hosts[1].MustRun(t, "ovs-appctl upcall/enable-megaflows") // Nothing there may drop the packet by an earlier table.
-				missCount := countMisses()
-				apply(toggleUnused())
-				version, err := s.Commit(s.ctx, test.change)
-				require.NoError(t, err)
-				s.waitForInput(t, version)
-				require.NoError(t, s.Agents[1].WaitForVersion(s.ctx, version))
-				require.True(t, test.sender.canSendDatagram(t, test.sender.ip, test.receiver, deliveryTimeout))
-				s.waitForRevalidation(t)
-				isHeld = countMisses() > missCount
-			}
-			if test.table == 30 {
-				apply(test.undo)
-			}
-		})
+		t.Run("OnlyPacketGetsAHeld"+name, func(t *testing.T) { s.requireOnlyPacketArrives(t, held) })
 	}
 
 	// The rest concerns a defect of the userspace datapath, and would take minutes in a guest.
@@ -186,7 +227,7 @@ func testLargeCache(t *testing.T) {
 			isReachable        bool
 		}{{"hv-2", "", false}, {"hv-1", "", true}, {"hv-2", "", false}, {"hv-2", "hv-1", true}, {"hv-1", "", true}, {"hv-1", "hv-2", true}, {"hv-1", "", true}} {
 			near.port.Hypervisor, near.port.MigrationTarget = move.hypervisor, move.target
-			apply(intenttest.Put(near.port))
+			s.apply(t, intenttest.Put(near.port))
 			s.waitForRevalidation(t)
 			timeout := map[bool]time.Duration{true: deliveryTimeout, false: 100 * time.Millisecond}[move.isReachable]
 			require.Equal(t, move.isReachable, sender.canReach(t, receiver, timeout), "%+v", move)
@@ -204,7 +245,7 @@ func testLargeCache(t *testing.T) {
 			{intenttest.Delete(intent.KindPort, near.port.Id), intenttest.Put(near.port)},
 		} {
 			for _, step := range steps {
-				apply(step)
+				s.apply(t, step)
 				s.waitForRevalidation(t)
 			}
 			require.True(t, sender.canReach(t, receiver, deliveryTimeout))
@@ -213,7 +254,7 @@ func testLargeCache(t *testing.T) {
 	})
 
 	t.Run("RevokedStreamEnds", func(t *testing.T) {
-		apply(intenttest.Delete(intent.KindSecurityRule, "server-0"))
+		s.apply(t, intenttest.Delete(intent.KindSecurityRule, "server-0"))
 		s.waitForRevalidation(t)
 		require.False(t, sender.canReach(t, receiver, silenceDuration))
 	})

@@ -16,7 +16,7 @@ import (
 const (
 	maxHeldPacketCount = 256
 	// firstLearnedMarkerBit follows those of firstMarkerBits.
-	firstLearnedMarkerBit = 4 * markerBitCount
+	firstLearnedMarkerBit = 5 * markerBitCount
 )
 
 // learnedWriter writes the learned flows on one connection.

@@ -18,13 +18,19 @@ const markerBitCount = 4
 // firstMarkerBits gives each table other bits, because a megaflow has those of all the flows that it passes.
 var firstMarkerBits = map[flow.Table]uint8{
 	flow.TableRemoteSwitch: 0, flow.TableLocalSwitch: markerBitCount, flow.TableNeighbors: 2 * markerBitCount, flow.TableReplace: 3 * markerBitCount,
+	flow.TableIPv6Neighbors: 4 * markerBitCount,
 }
 
 // The miss flows have missMarkerBit, and the flows without actions in dropTables get dropMarkerBit.
 // The megaflows of traffic that loses its rule, its peer or its local port are therefore deleted too.
 const missMarkerBit, dropMarkerBit = 31, 30
 
-var dropTables = []flow.Table{flow.TableClassify, flow.TablePortSecurity, flow.TablePortContext, flow.TableZone, flow.TableLocalSwitch, flow.TableOutput, flow.TableOutputMark}
+var dropTables = []flow.Table{flow.TableClassify, flow.TablePortSecurity, flow.TablePortContext, flow.TableZone, flow.TableLocalSwitch, flow.TableOutput, flow.TableOutputMark,
+	flow.TableIPv6Source}
+
+func isNeighborTable(table flow.Table) bool {
+	return table == flow.TableNeighbors || table == flow.TableIPv6Neighbors
+}
 
 func hasTable(flows []openflow.Flow, table flow.Table) bool {
 	return slices.ContainsFunc(flows, func(written openflow.Flow) bool { return flow.Table(written.Table) == table })
@@ -50,7 +56,7 @@ func (s *Switch) addMarkers(change *tableChange) ([]openflow.Flow, error) {
 		if _, isRedirecting := firstMarkerBits[table]; !isRedirecting {
 			continue
 		}
-		if _, isInstalled := l.installed[put.ComputeID()]; isInstalled || marksAdditions && table != flow.TableNeighbors {
+		if _, isInstalled := l.installed[put.ComputeID()]; isInstalled || marksAdditions && !isNeighborTable(table) {
 			puts[index] = l.addNextMarker(put)
 		}
 	}
@@ -80,7 +86,8 @@ func (l *link) markSuccessors(change *tableChange) (marked []openflow.Flow, err 
 	}
 	tables := slices.DeleteFunc(slices.Clone(dropTables), func(table flow.Table) bool { return !hasTable(change.deletes, table) })
 	// The connections of an address whose owner changes continue in flow.TableReplace.
-	if hasTable(change.deletes, flow.TableNeighbors) || hasTable(change.puts, flow.TableNeighbors) {
+	isNeighbor := func(written openflow.Flow) bool { return isNeighborTable(flow.Table(written.Table)) }
+	if slices.ContainsFunc(change.deletes, isNeighbor) || slices.ContainsFunc(change.puts, isNeighbor) {
 		tables = append(tables, flow.TableReplace)
 	}
 	for _, table := range tables {

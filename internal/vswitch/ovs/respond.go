@@ -179,7 +179,7 @@ func (s *Switch) announceNeighbors(change *tableChange) {
 		changed = append(changed, written)
 	}
 	for _, deleted := range change.deletes {
-		if table := flow.Table(deleted.Table); table == flow.TableNeighbors || table == flow.TableIPv6Neighbors {
+		if isNeighborTable(flow.Table(deleted.Table)) {
 			id := deleted.ComputeID()
 			s.deletedNeighbors.add(id, s.link.installed[id])
 		}

@@ -48,11 +48,11 @@ func findMissTable(table flow.Table) (missTable flow.Table, found bool) {
 
 // classifyChanges decides what makes each of fresh urgent.
 func (s *Scheduler) classifyChanges(now time.Time, fresh []*change) {
-	var vacated map[flow.Match]bool
+	var vacated map[flow.PortAddress]bool
 	for _, current := range fresh {
 		_, mayWait := findMissTable(current.rule.Table)
 		conjunction, clause, isClause := current.rule.GetConjunctionLookup()
-		address, hasAddress := current.rule.GetAddressLookup()
+		address, hasAddress := current.rule.GetPortAddress()
 		switch {
 		case !mayWait:
 			s.markUrgent(current)
@@ -64,7 +64,7 @@ func (s *Scheduler) classifyChanges(now time.Time, fresh []*change) {
 			if vacated == nil {
 				vacated = s.collectVacatedAddresses()
 			}
-			current.usage = &usageCheck{counter: vswitch.Counter{Rule: address}, isRevocation: true, isSuspended: vacated[address.Matches[0]]}
+			current.usage = &usageCheck{counter: vswitch.Counter{Rule: address.NewLookup()}, isRevocation: true, address: address, isSuspended: vacated[address]}
 		case isClause:
 			current.usage = &usageCheck{counter: vswitch.Counter{Rule: conjunction}, isRevocation: true}
 		case current.rule.Table.HasRules() || !current.isDeletion():
@@ -79,20 +79,16 @@ func (s *Scheduler) classifyChanges(now time.Time, fresh []*change) {
 	}
 }
 
-func getNeighborAddress(current *change) (address flow.Match, found bool) {
+func getNeighborAddress(current *change) (address flow.PortAddress, found bool) {
 	if current.rule.Table.HasRules() {
 		return address, false
 	}
-	lookup, found := current.rule.GetAddressLookup()
-	if !found {
-		return address, false
-	}
-	return lookup.Matches[0], true
+	return current.rule.GetPortAddress()
 }
 
 // collectVacatedAddresses returns the addresses whose port is being deleted, and that no other port is getting.
-func (s *Scheduler) collectVacatedAddresses() map[flow.Match]bool {
-	isVacated := map[flow.Match]bool{}
+func (s *Scheduler) collectVacatedAddresses() map[flow.PortAddress]bool {
+	isVacated := map[flow.PortAddress]bool{}
 	for _, current := range s.changes {
 		if address, found := getNeighborAddress(current); found {
 			wasVacated, isKnown := isVacated[address]

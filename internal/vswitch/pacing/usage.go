@@ -22,6 +22,7 @@ type usageCheck struct {
 	isRevocation bool
 	// isSuspended is set for the membership of a deleted port, unless another port gets its address.
 	isSuspended bool
+	address     flow.PortAddress
 	// due is zero before the first check.
 	due time.Time
 }
@@ -36,9 +37,9 @@ func compareChecks(a, b *change) int {
 	return 1
 }
 
-func (s *Scheduler) resumeUsageChecks(address flow.Match) {
+func (s *Scheduler) resumeUsageChecks(address flow.PortAddress) {
 	for _, current := range s.changes {
-		if check := current.usage; check != nil && check.isSuspended && check.counter.Rule.Matches[0] == address {
+		if check := current.usage; check != nil && check.isSuspended && check.address == address {
 			check.isSuspended = false
 		}
 	}
