@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 const testDirectory = "/data/log"
@@ -256,4 +258,26 @@ func TestOverlappingWritesSurviveAPowerCut(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint64{writeCount, writeCount}, []uint64{disk.State.LastIndex, disk.SyncedSequence})
 	require.NoError(t, store.Close())
+}
+
+// The sectors that the dropped write should have replaced are valid, so they equal those after a write that never began.
+func TestDroppedLastWriteIsNoticedAfterAPowerCut(t *testing.T) {
+	knownbug.ExpectFailure(t, "the log counts as intact", func(t *testing.T) {
+		memory := vfs.NewCrashableMem()
+		w := newTestWriter(t, memory)
+		w.storeWithoutFlush(buildWrite(0, 1, 1, 1), buildWrite(0, 2, 2, 1))
+		offset, previous := ringOffset+int64(w.store.cursor.position%ringBlockCount*blockSize), make([]byte, blockSize)
+		_, err := w.files[0].ReadAt(previous, offset)
+		require.NoError(t, err)
+		w.storeWithoutFlush(buildWrite(0, 3, 3, 1))
+		_, err = w.files[0].WriteAt(previous, offset)
+		require.NoError(t, errors.Join(err, w.files[0].SyncData()))
+		crashed := memory.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, w.store.Close())
+
+		store, disk, err := openStore(t, crashed, testDirectory)
+		require.NoError(t, err)
+		require.NoError(t, store.Close())
+		require.GreaterOrEqual(t, max(disk.State.Sequence, disk.SyncedSequence), uint64(3), "the log counts as intact without its last confirmed write")
+	})
 }
