@@ -23,7 +23,7 @@ func TestOnlyABusyStreamWaitsForItsSendInterval(t *testing.T) {
 				}
 				for callID := range stream.sent {
 					if len(stream.sent) > outstandingCount {
-						stream.takeSentAttempt(callID)
+						stream.takeSentAttempt(callID, true)
 					}
 				}
 			}
@@ -34,5 +34,29 @@ func TestOnlyABusyStreamWaitsForItsSendInterval(t *testing.T) {
 		require.LessOrEqual(t, sendCalls(10_000, 0), 1, "a sequential caller, after the last outstanding result")
 		require.Less(t, sendCalls(2000, 40), 150, "after the rate has fallen")
 		require.Greater(t, sendCalls(2000, busyCallCount), 1000)
+	})
+}
+
+func TestStreamWithoutALeaderSharesMessagesUntilItIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(processStart) + time.Second)
+		stream := &applyStream{latency: &latencyEstimator{}, sendSignal: make(chan struct{}, 1), sent: map[uint64]*attempt{}}
+		countMessages := func(duration time.Duration, isServed bool) (messageCount int) {
+			for range duration / time.Millisecond {
+				time.Sleep(time.Millisecond)
+				require.True(t, stream.enqueue(&attempt{call: &call{}}))
+				if delay, _ := stream.encodeDueMessage(); delay == 0 {
+					messageCount++
+				}
+				for callID := range stream.sent {
+					stream.takeSentAttempt(callID, isServed)
+				}
+			}
+			return messageCount
+		}
+		require.EqualValues(t, outageDuration/time.Millisecond, countMessages(outageDuration, false), "an ordinary election delays nothing")
+		require.InDelta(t, 20, countMessages(time.Second, false), 1)
+		countMessages(outageSendInterval, true)
+		require.Equal(t, 100, countMessages(100*time.Millisecond, true))
 	})
 }

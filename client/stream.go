@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -37,6 +38,10 @@ const (
 	// callBurstDuration is the burst, as the time that its calls take at busyCallRate.
 	callBurstDuration = 25 * time.Millisecond
 
+	// A stream whose calls have only waited or failed for outageDuration sends one message per outageSendInterval.
+	// Each costs the controller a packet, which an overloaded link needs for the election. See journal/packet-budget.md.
+	outageDuration, outageSendInterval = 250 * time.Millisecond, 50 * time.Millisecond
+
 	// A Connect envelope is one byte of flags, a 32-bit length and a message.
 	envelopeHeaderBytes = 5
 	endStreamFlag       = 2
@@ -59,10 +64,12 @@ type applyStream struct {
 	queuedBytes int
 	sent        map[uint64]*attempt
 	isClosed    bool
+	// unservedSince is the time of the first message after the last result that showed a leader, or 0.
+	unservedSince time.Duration
 
 	// Only Read uses the remaining fields.
-	lastCallID   uint64
-	nextSendTime time.Duration
+	lastCallID                 uint64
+	lastSendTime, nextSendTime time.Duration
 	// callsPaidAt is when the calls that were sent would have been sent at busyCallRate.
 	callsPaidAt     time.Duration
 	sendTimer       *time.Timer
@@ -178,6 +185,10 @@ func (s *applyStream) encodeDueMessage() (delay time.Duration, isClosed bool) {
 	if now < s.nextSendTime && s.isBusy(now) {
 		return s.nextSendTime - now, false
 	}
+	s.unservedSince = cmp.Or(s.unservedSince, now)
+	if delay := s.lastSendTime + outageSendInterval - now; delay > 0 && now-s.unservedSince > outageDuration {
+		return delay, false
+	}
 	message := append(s.message[:0], make([]byte, envelopeHeaderBytes)...)
 	takenCount := 0
 	for ; takenCount < min(len(s.queued), maxCallsPerMessage) && len(message) < targetMessageBytes; takenCount++ {
@@ -194,7 +205,7 @@ func (s *applyStream) encodeDueMessage() (delay time.Duration, isClosed bool) {
 	s.queued = s.queued[:remainingCount]
 	s.callsPaidAt = min(max(s.callsPaidAt, now)+time.Duration(takenCount)*time.Second/busyCallRate, now+maxCallRateDebt)
 	if remainingCount == 0 {
-		s.nextSendTime = now + s.latency.getSendInterval()
+		s.lastSendTime, s.nextSendTime = now, now+s.latency.getSendInterval()
 	}
 	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-envelopeHeaderBytes))
 	s.message, s.unread = message, message
@@ -223,21 +234,26 @@ func (s *applyStream) receiveResults(responses *responseReader) error {
 			return err
 		}
 		for _, result := range response.Results {
-			answered := s.takeSentAttempt(result.CallId)
+			converted := convertResult(result)
+			answered := s.takeSentAttempt(result.CallId, converted.outcome != outcomeRefused && converted.outcome != outcomeUnknown)
 			if answered == nil {
 				return fmt.Errorf("call_id %d has no outstanding call", result.CallId)
 			}
-			answered.finishApply(convertResult(result), response.LeaderAddress)
+			answered.finishApply(converted, response.LeaderAddress)
 		}
 	}
 }
 
-func (s *applyStream) takeSentAttempt(callID uint64) *attempt {
+func (s *applyStream) takeSentAttempt(callID uint64, isServed bool) *attempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	taken := s.sent[callID]
 	delete(s.sent, callID)
-	if len(s.sent) == 0 && len(s.queued) > 0 {
+	endsOutage := isServed && s.unservedSince != 0 && s.lastSendTime+outageSendInterval-s.unservedSince > outageDuration
+	if isServed {
+		s.unservedSince = 0
+	}
+	if (len(s.sent) == 0 || endsOutage) && len(s.queued) > 0 {
 		wait.Signal(s.sendSignal)
 	}
 	return taken
