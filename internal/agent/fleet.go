@@ -15,7 +15,7 @@ import (
 func ConfigureFleetRuntime() {
 	hugepage.AdviseHeap(16 << 30)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(30)
+		debug.SetGCPercent(50)
 	}
 }
 
