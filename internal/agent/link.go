@@ -51,7 +51,7 @@ func (a *Agent) dial(c *contact) {
 
 func (a *Agent) sendProbe(c *contact, probe *protocol.Probe) {
 	// In a longer outage the next probe repairs a loss. Behind a queue, tail loss probes would double the packets.
-	isUrgent := a.selector.getOutageAge() < minBackoff
+	isUrgent := a.selector.getOutageAge() < minBackoff && !a.selector.isCongested(c) && !probe.RequestsStatus
 	a.background.Go(func() { c.link.sendProbe(nil, probe, isUrgent) })
 }
 

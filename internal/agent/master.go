@@ -120,7 +120,7 @@ func (s *selector) getSilenceDeadlines() (request, leave instant) {
 	switch {
 	case !s.isMonitored():
 		return m.lastRead + s.getMasterTimeout() - answerTimeout, m.lastRead + s.getMasterTimeout()
-	case m.transferProgress != 0 && !m.wasTransferring:
+	case m.transferProgress != 0 && !m.wasTransferring, m.isSwept() && m.expectsGap():
 		// Waiting in the master's queue costs the master's link next to nothing.
 		return m.lastRead + maxGapTimeout, m.lastRead + maxGapTimeout + pathTimeout
 	case !m.isSwept():
@@ -381,7 +381,7 @@ func (s *selector) startSession(c *contact) {
 
 func (s *selector) askMaster() *protocol.Probe {
 	interval := reviewInterval
-	if !s.isMonitored() || !s.master.isSwept() || s.faultStart != 0 {
+	if !s.isMonitored() || (!s.master.isSwept() || s.faultStart != 0) && !s.master.status.IsCongested {
 		interval /= 2
 	}
 	probe := s.ask(s.master.contact, interval)
@@ -400,7 +400,7 @@ func (s *selector) probeMaster() {
 	}
 	probe := s.askMaster()
 	if requestsStatus {
-		probe.RequestsStatus, m.nextRequest = true, s.now+s.getProbeInterval()
+		probe.RequestsStatus, m.nextRequest = true, s.now+s.getProbeInterval(m.contact)
 		s.scheduleWakeUp(m.nextRequest)
 	}
 	s.transport.sendProbe(m.contact, probe)

@@ -10,12 +10,15 @@ import (
 // search looks for a replacement of a master that has fault. It probes the open
 // contacts, and dials the next candidate whenever the others have failed or are slow.
 func (s *selector) search(fault *leaveReason) {
+	if s.defersSearch(fault) {
+		return
+	}
 	for _, c := range s.contacts {
 		if c.openTime != 0 && (c.askTime == 0 && c.confirmedTime < s.faultStart || s.isDue(c.nextProbe)) {
 			s.probeStandby(c)
 		}
 	}
-	if s.findContact(s.isUsable) != nil && !s.awaitsFirstChoice() {
+	if s.findContact(s.isUsable) != nil && !s.awaitsFirstChoice() || s.defersDial() {
 		return
 	}
 	// Under a backlogged master, each dial waits three times as long as the fault had lasted at the one before.

@@ -4,10 +4,15 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
 // fleetDialRate is the number of connections per second that a whole fleet in search of masters opens to one controller.
 const fleetDialRate = 1000
+
+// congestedProbeInterval is the least time between two probes of a standby whose link is overloaded. It doubles under a healthy master.
+const congestedProbeInterval = 2 * time.Second
 
 // searchBudget is an agent's share of what the controllers can answer. An overload makes all agents
 // search at once, and their handshakes and probes would sustain it. A small fleet is not slowed.
@@ -68,7 +73,41 @@ func (s *selector) getBudgetedDialTime(c *candidate) instant {
 	return max(s.outageStart+offset, s.lastUnweightedCharge+interval, c.lastDial+period)
 }
 
-// getProbeInterval returns the time between two probes of a contact during a search.
-func (s *selector) getProbeInterval() time.Duration {
+// getProbeInterval returns the time between two probes of c during a search.
+func (s *selector) getProbeInterval(c *contact) time.Duration {
+	if s.isCongested(c) {
+		return congestedProbeInterval
+	}
 	return max(s.getBackoff(maxCheapBackoff), min(s.getOutageAge()/2, s.getConnectionInterval()))
+}
+
+// expectsGap reports whether the master has announced that its next frame may take the interval of rare heartbeats.
+func (m *master) expectsGap() bool {
+	return m.status.IsCongested || m.status.IsIdle && m.statusTime >= m.lastRead-time.Millisecond
+}
+
+// isCongested reports whether c's link is overloaded. An answer on TCP may take seconds to say so, whereas the master's datagrams do not wait
+// for each other. While c does not show that it is better off, the agent therefore assumes that it shares the master's overload.
+func (s *selector) isCongested(c *contact) bool {
+	return c.status.IsCongested || s.master.contact != nil && s.master.status.IsCongested && (c.askTime != 0 || protocol.IsLagging(c.status.GetStaleness()))
+}
+
+// defersProbe reports whether a probe of the standby c must wait, because c's link is overloaded.
+func (s *selector) defersProbe(c *contact) bool {
+	interval := congestedProbeInterval
+	if s.faultStart == 0 && c.confirmedTime > s.master.helloTime {
+		interval *= 2
+	}
+	return s.isCongested(c) && !s.isDue(c.lastProbe+interval)
+}
+
+// defersDial reports whether a search waits for its present contacts, because a handshake costs an overloaded link as much as 16 probes.
+func (s *selector) defersDial() bool {
+	return s.master.contact != nil && s.master.status.IsCongested && len(s.contacts) > 0 && !s.isDue(s.nextDial+congestedProbeInterval)
+}
+
+// defersSearch reports whether the agent only asks its silent master for now. It could not leave before pathTimeout, unless a standby
+// reports a verdict, and that needs no probe. The silence may be an overflow of the master's link, which the search of all its agents would sustain.
+func (s *selector) defersSearch(fault *leaveReason) bool {
+	return fault == errSilent && s.isMonitored() && s.master.isSwept() && s.findContact(s.isUsable) != nil && !s.hasVerdict() && !s.isDue(s.faultStart+pathTimeout/2)
 }

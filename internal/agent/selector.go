@@ -68,7 +68,7 @@ type contact struct {
 	nonce           uint64
 	// askTime is the start of the dial or of the nonce, until it is answered. confirmedTime is the last answered one.
 	askTime, confirmedTime instant
-	nextProbe              instant
+	lastProbe, nextProbe   instant
 	backup                 backupRequest
 }
 
@@ -252,15 +252,19 @@ func (s *selector) ask(c *contact, interval time.Duration) *protocol.Probe {
 		c.askTime = s.now
 		c.nonce++
 	}
-	c.nextProbe = s.now + s.addJitter(interval)
+	c.lastProbe, c.nextProbe = s.now, s.now+s.addJitter(interval)
 	s.scheduleWakeUp(c.nextProbe)
 	return &protocol.Probe{Nonce: c.nonce}
 }
 
-func (s *selector) probeStandby(c *contact) { s.transport.sendProbe(c, s.askStandby(c)) }
+func (s *selector) probeStandby(c *contact) {
+	if !s.defersProbe(c) {
+		s.transport.sendProbe(c, s.askStandby(c))
+	}
+}
 
 func (s *selector) askStandby(c *contact) *protocol.Probe {
-	probe := s.ask(c, s.getProbeInterval())
+	probe := s.ask(c, s.getProbeInterval(c))
 	probe.BackupEpoch, probe.FirstBackup = c.backup.epoch, c.backup.firstBackup
 	if s.master.contact != nil {
 		probe.Master = s.master.peerName

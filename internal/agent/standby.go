@@ -118,7 +118,7 @@ func (s *selector) dialBetterStandby() {
 		hasStandby := usableCount >= s.getStandbyCount() || usableCount > 0 && c.Weight == 0
 		// A held agent goes on to look for its own incarnation, which the master's may suspect.
 		mayBePinned := s.isMasterForeign() && !areDifferentClusters(c.clusterHash, s.pinnedClusterHash)
-		if (hasStandby || usableCount > 0 && s.now < s.nextSecondDial) && !s.isMasterForeign() {
+		if (hasStandby || usableCount > 0 && (s.now < s.nextSecondDial || s.master.status.IsCongested)) && !s.isMasterForeign() {
 			return
 		}
 		if c.lastAttempt == 0 && (mayBePinned || !hasStandby && !s.isSuspected(c.Name)) && s.canDial(c) {

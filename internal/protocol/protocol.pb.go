@@ -18,11 +18,12 @@
 package protocol
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -741,7 +742,11 @@ type Status struct {
 	// Version 4. On a standby connection: the controller accepts Probe.backup_epoch.
 	OffersBackup bool `protobuf:"varint,43,opt,name=offers_backup,json=offersBackup,proto3" json:"offers_backup,omitempty"`
 	// Version 4. On a standby connection: the controller is the backup of this epoch, and receives the progress of its master.
-	BackupEpoch   uint64 `protobuf:"varint,44,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	BackupEpoch uint64 `protobuf:"varint,44,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	// Version 4. The master has no further delta, so the gap until its next frame is no reason to ask for a Status.
+	IsIdle bool `protobuf:"varint,50,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
+	// Version 4. The controller's link is overloaded. Every segment from the agent costs it a packet, so the agent sends few.
+	IsCongested   bool `protobuf:"varint,51,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +919,20 @@ func (x *Status) GetBackupEpoch() uint64 {
 		return x.BackupEpoch
 	}
 	return 0
+}
+
+func (x *Status) GetIsIdle() bool {
+	if x != nil {
+		return x.IsIdle
+	}
+	return false
+}
+
+func (x *Status) GetIsCongested() bool {
+	if x != nil {
+		return x.IsCongested
+	}
+	return false
 }
 
 // Suspect is a hint. It may be wrong or late.
@@ -2342,7 +2361,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xd2\x05\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\x8e\x06\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -2366,7 +2385,9 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\n" +
 	"backlog_ms\x18\v \x01(\rR\tbacklogMs\x12#\n" +
 	"\roffers_backup\x18+ \x01(\bR\foffersBackup\x12!\n" +
-	"\fbackup_epoch\x18, \x01(\x04R\vbackupEpoch\"a\n" +
+	"\fbackup_epoch\x18, \x01(\x04R\vbackupEpoch\x12\x17\n" +
+	"\ais_idle\x182 \x01(\bR\x06isIdle\x12!\n" +
+	"\fis_congested\x183 \x01(\bR\visCongested\"a\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\x12\x1d\n" +

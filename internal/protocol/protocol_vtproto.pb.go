@@ -7,11 +7,12 @@ package protocol
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	io "io"
+	math "math"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
-	math "math"
 )
 
 const (
@@ -167,6 +168,8 @@ func (m *Status) CloneVT() *Status {
 	r.BacklogMs = m.BacklogMs
 	r.OffersBackup = m.OffersBackup
 	r.BackupEpoch = m.BackupEpoch
+	r.IsIdle = m.IsIdle
+	r.IsCongested = m.IsCongested
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -894,6 +897,12 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.BackupEpoch != that.BackupEpoch {
+		return false
+	}
+	if this.IsIdle != that.IsIdle {
+		return false
+	}
+	if this.IsCongested != that.IsCongested {
 		return false
 	}
 	if this.SessionCount != that.SessionCount {
@@ -2006,6 +2015,30 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.IsCongested {
+		i--
+		if m.IsCongested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.IsIdle {
+		i--
+		if m.IsIdle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.BackupEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupEpoch))
@@ -3640,6 +3673,12 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.BackupEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupEpoch))
+	}
+	if m.IsIdle {
+		n += 3
+	}
+	if m.IsCongested {
+		n += 3
 	}
 	if m.SessionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionCount))
@@ -5584,6 +5623,46 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIdle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIdle = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCongested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCongested = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionCount", wireType)

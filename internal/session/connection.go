@@ -75,11 +75,11 @@ type connection struct {
 	// lossProbeTime identifies the valid entry of sender.lossProbes.
 	lossProbeTime time.Time
 	// needsReliableStatus means that the agent has missed messages, perhaps because UDP is blocked.
-	needsReliableStatus       bool
-	acceptsDatagrams          bool
-	transferring              bool // A goroutine is sending a snapshot or a large delta.
-	leaving, announcesLeaving bool
-	leavingSince              time.Time
+	needsReliableStatus, isStatusRequested bool
+	acceptsDatagrams                       bool
+	transferring                           bool // A goroutine is sending a snapshot or a large delta.
+	leaving, announcesLeaving              bool
+	leavingSince                           time.Time
 	// The last Status has reported a transfer, and has told an agent that understands it that the transfer is queued.
 	hasReportedTransfer, isKnownAsQueued bool
 	// hasPendingStatus makes a heartbeat due.
@@ -98,6 +98,7 @@ type connection struct {
 	// lostCount is the number of lost segments at the last sample.
 	lostCount int
 	lag       lagState
+	idle      idleState
 
 	release          Release // From the last Hello.
 	tunnelIP         uint32
@@ -192,6 +193,7 @@ func (c *connection) readFrames() error {
 			return err
 		}
 		c.lastFrame.Store(new(time.Now()))
+		c.server.sender.pacer.ChargePackets(1) // Its acknowledgement, or a standby's answer.
 		if err := c.handleFrame(frame); err != nil {
 			return err
 		}
@@ -248,7 +250,10 @@ func (c *connection) handleFrame(frame protocol.Frame) error {
 }
 
 // getStatus returns the fields of a Status that are the same for all agents.
-func (srv *Server) getStatus() *protocol.Status {
+func (srv *Server) getStatus() *protocol.Status { return srv.fillStatus(new(protocol.Status)) }
+
+// fillStatus is getStatus in the memory of status.
+func (srv *Server) fillStatus(status *protocol.Status) *protocol.Status {
 	staleness, currentFor := srv.config.GetReplicaLag()
 	if !srv.hasState.Load() {
 		staleness, currentFor = time.Hour, 0
@@ -258,13 +263,15 @@ func (srv *Server) getStatus() *protocol.Status {
 		backlog = min(srv.config.GetBacklog(), staleness, time.Hour)
 	}
 	verdicts := srv.verdicts.Load()
-	return &protocol.Status{
+	*status = protocol.Status{
+		IsCongested:     srv.isLinkOverloaded.Load(),
 		BacklogMs:       uint32(backlog.Milliseconds()),
 		Suspects:        verdicts.GetSuspects(),
 		DetectsFailures: verdicts.GetDetectsFailures(),
 		StalenessMs:     uint32(min(staleness, time.Hour).Milliseconds()),
 		CurrentMs:       uint32(min(currentFor, time.Hour).Milliseconds()),
 	}
+	return status
 }
 
 // queueFrames has the sender send frames. The caller holds Server.mutex.

@@ -52,7 +52,9 @@ func (srv *Server) receiveDatagrams(ctx context.Context) {
 		}
 		c, now := found.(*connection), time.Now()
 		feedback := c.stream.HandleDatagram(now.Add(-datagram.GetReadDelay(socket, now)), buffer[:size], source, &batch)
+		srv.packetLimiter.DetectOverflow(now, feedback.RoundTrip, feedback.CoveredCount, feedback.LostCount)
 		c.addFeedback(now, feedback.RoundTrip, feedback.LostCount)
+		srv.sender.pacer.ChargePackets(len(batch.Packets))
 		srv.flushBatch(&batch)
 	}
 }

@@ -59,7 +59,8 @@ func (s *sender) observeHealth(now time.Time, status *protocol.Status) {
 	if isUnhealthy != s.isUnhealthy {
 		s.isUnhealthy, s.lastHealthChange = isUnhealthy, now
 	}
-	s.announcesHealth = now.Sub(s.lastHealthChange) < protocol.RareHeartbeatInterval && !s.server.packetLimiter.IsOverloaded()
+	s.mayOverflow = status.IsCongested || s.server.packetLimiter.MayOverflow(now)
+	s.announcesHealth = now.Sub(s.lastHealthChange) < protocol.RareHeartbeatInterval && !s.mayOverflow && !s.server.packetLimiter.IsOverloaded()
 }
 
 func (c *connection) getHeartbeatInterval(status *protocol.Status) time.Duration {

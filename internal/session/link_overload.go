@@ -45,7 +45,11 @@ func (srv *Server) observeLink(now time.Time) {
 func (srv *Server) admitHandshake(ctx context.Context, accepted net.Conn) bool {
 	info, err := tcpinfo.Get(lossrepair.Wrap(accepted).GetSocket())
 	isExpired := err == nil && (info.State == unix.BPF_TCP_CLOSE_WAIT || time.Duration(info.Last_data_recv)*time.Millisecond > maxAcceptDelay)
-	return !isExpired && srv.handshakeLimiter.Wait(ctx) == nil
+	if isExpired || srv.handshakeLimiter.Wait(ctx) != nil {
+		return false
+	}
+	srv.sender.pacer.ChargePackets(packetsPerHandshake)
+	return true
 }
 
 // scheduleTailLossProbe does nothing on an overloaded link, whose queue would make every write seem lost.

@@ -126,9 +126,12 @@ func (srv *Server) GetStatistics() Statistics {
 
 // recordProbe stores a session's report; the next heartbeat echoes its nonce. The caller holds Server.mutex.
 func (c *connection) recordProbe(probe *protocol.Probe) {
+	isRepeated := c.probe.RequestsStatus
 	c.probe, c.lastProbe = probe, time.Now()
 	if probe.RequestsStatus {
-		c.hasPendingStatus, c.needsReliableStatus = true, true
+		// The first answer is a datagram, whose acknowledgement shows whether the link overflows.
+		// An agent that relies on its own timer has no time for a second request.
+		c.hasPendingStatus, c.isStatusRequested, c.needsReliableStatus = true, true, isRepeated || !probe.AcceptsRareHeartbeats
 		c.scheduleUrgently()
 	}
 	c.finishSample(c.lastProbe)

@@ -22,6 +22,7 @@ type round struct {
 	chunks      []entry.Chunk
 	packetCount int
 	batch       datagram.Batch
+	status      protocol.Status
 	// isActive means that the writer counts in sender.activeWriterCount.
 	isActive bool
 }
@@ -63,8 +64,11 @@ func (r *round) prepare() bool {
 	r.pacer.Refill(now, linkRate, len(srv.sessions))
 	r.policies[repairAsLink] = datagram.NewRepairPolicy(isRedundant, srv.GetSendDelay(), len(srv.sessions))
 	r.policies[repairAsLossyPath] = datagram.NewRepairPolicy(srv.packetLimiter.HasRoomForRedundancy(), srv.GetSendDelay(), len(srv.sessions))
-	status := srv.getStatus()
+	status := srv.fillStatus(&r.status)
 	r.observeHealth(now, status)
+	for class := range r.policies {
+		r.policies[class].IsCongested, r.policies[class].SamplesHeartbeats = r.mayOverflow, status.IsCongested || r.announcesHealth
+	}
 	startsScan := r.unscannedCount == 0 && !now.Before(r.nextScan)
 	if startsScan {
 		r.startScan(now, status)
@@ -198,14 +202,20 @@ func (r *round) appendOutput(c *connection, now time.Time, status *protocol.Stat
 		r.startSnapshot(c)
 	}
 	snapshotEnd, probedVersion := len(r.frames), c.probedVersion
-	if r.appendSessionFrames(c, now, status, hasBudget) {
+	hasChanges := r.appendSessionFrames(c, now, status, hasBudget)
+	if hasChanges {
 		delivery, reason = datagram.DeliveryUrgent, causeDelta
 		r.pacer.AddPackets(countPackets(len(r.frames) - start))
 		c.nextDelta = now.Add(time.Duration(c.interval.Load()))
+		c.idle.recordDelta(now, c.acquireNonce)
+	} else if status.IsIdle {
+		delivery = datagram.DeliveryLast
 	}
-	if c.probedVersion != probedVersion {
-		delivery = datagram.DeliveryUrgent
+	if c.probedVersion != probedVersion || c.isStatusRequested {
+		delivery, c.isStatusRequested = datagram.DeliveryUrgent, false
 	}
+	// On an overloaded link a request shows a loss, not a blocked path, and TCP would repeat the answer outside of the budget.
+	c.needsReliableStatus = c.needsReliableStatus && (!r.mayOverflow || !c.probe.AcceptsRareHeartbeats)
 	if len(c.frames) > 0 || c.needsReliableStatus {
 		r.frames, c.frames, c.needsReliableStatus = append(r.frames, c.frames...), nil, false
 		delivery, reason = datagram.DeliveryReliable, causeControl
@@ -217,6 +227,9 @@ func (r *round) appendOutput(c *connection, now time.Time, status *protocol.Stat
 		delivery = datagram.DeliveryReliable
 	}
 	if len(r.frames) > start {
+		if !hasChanges {
+			r.pacer.ChargePackets(countPackets(len(r.frames) - start))
+		}
 		r.addOutput(c, start, delivery)
 	}
 }
@@ -255,6 +268,7 @@ func (r *round) write() {
 
 // appendSessionFrames appends c's delta and heartbeat, as far as they are due.
 func (r *round) appendSessionFrames(c *connection, now time.Time, status *protocol.Status, hasBudget bool) (hasChanges bool) {
+	status.IsIdle = false
 	if c.state == stateStandby || c.state == stateEnded {
 		r.changes.remove(c)
 		return false
@@ -271,6 +285,9 @@ func (r *round) appendSessionFrames(c *connection, now time.Time, status *protoc
 	if c.admitChanges(now, hasBudget) {
 		hasChanges = c.subscriber.HasChanges()
 		probeDue := c.needsProbe(srv.store.GetVersion())
+		if !hasChanges && hasBudget && c.idle.isNoticeDue(now) && c.probe.AcceptsRareHeartbeats {
+			status.IsIdle, statusDue, c.idle.noticeDelay = true, true, 0
+		}
 		// A heartbeat that joins a delta costs no packet, and keeps the agent's receipt current.
 		statusDue = statusDue || probeDue || hasChanges && now.Sub(c.lastStatus) >= c.getHeartbeatInterval(status)/2
 		if hasChanges || probeDue || statusDue && c.sentVersion < srv.store.GetVersion() {

@@ -57,9 +57,11 @@ type sender struct {
 	// unscannedCount is the number of first connections that the scan in progress has yet to visit.
 	unscannedCount               int
 	isUnhealthy, announcesHealth bool
-	lastHealthChange             time.Time
-	nextScan, nextBacklog        time.Time
-	backlogAges, unsentAges      []time.Duration
+	// mayOverflow means that the link is overloaded, or shows the first signs of that.
+	mayOverflow             bool
+	lastHealthChange        time.Time
+	nextScan, nextBacklog   time.Time
+	backlogAges, unsentAges []time.Duration
 }
 
 func newSender(server *Server) *sender {

@@ -71,6 +71,7 @@ func (srv *Server) transfer(c *connection, reason cause, size, weight int, take 
 		*buffer, isLast = content.appendNext((*buffer)[:0], turns.GetSliceSize())
 		isWritten := c.write(*buffer)
 		srv.traffic.addMessage(reason, len(*buffer))
+		srv.sender.pacer.ChargePackets(countPackets(len(*buffer)))
 		turns.EndTurn(len(*buffer))
 		transferBuffers.Put(buffer)
 		if !isWritten {

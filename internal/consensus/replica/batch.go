@@ -17,6 +17,8 @@ const (
 	maxEagerBatches = 2
 	busyBatchLength = 16
 	batchInterval   = 2 * time.Millisecond
+	// overloadedBatchInterval applies to every batch while the leader's link is overloaded. Each costs it four packets per follower.
+	overloadedBatchInterval = 40 * time.Millisecond
 	// maxChangeDelay is how long an operator's change waits for the changes before it.
 	maxChangeDelay = 3 * time.Second
 )
@@ -94,8 +96,12 @@ func (r *Replica) appendBatch() time.Duration {
 	r.advancePreconditions() // The batch must not count toward the index of a membership change.
 	wakeAt := never
 	isBusy := r.lastBatchLength >= busyBatchLength || r.state.CommitIndex < r.batchEndIndexes[0]
-	if len(r.batch) > 0 && r.now < r.nextBatchAt && isBusy {
-		wakeAt = r.nextBatchAt
+	dueAt := r.nextBatchAt
+	if r.now < r.overloadedUntil {
+		isBusy, dueAt = true, dueAt-batchInterval+overloadedBatchInterval
+	}
+	if len(r.batch) > 0 && r.now < dueAt && isBusy {
+		wakeAt = dueAt
 	} else if len(r.batch) > 0 {
 		r.proposeBatch()
 	}

@@ -8,18 +8,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // The order of goroutines varies the delay, so the bound must hold in several runs.
 func TestSiteLossOnSimulatedPacketLimitedLinksDelaysNoChange(t *testing.T) {
-	knownbug.ExpectFailure(t, "a change is late", func(t *testing.T) {
-		runInVirtualTime(t, func(directory string) {
-			for run := range 3 {
-				checkSiteLossOnPacketLimitedLinks(t, filepath.Join(directory, fmt.Sprint(run)))
-			}
-		})
+	runInVirtualTime(t, func(directory string) {
+		for run := range 3 {
+			checkSiteLossOnPacketLimitedLinks(t, filepath.Join(directory, fmt.Sprint(run)))
+		}
 	})
 }
 

@@ -29,6 +29,8 @@ const (
 	// The path has failed after minRequestCount requests without progress, over pathTimeout plus two round trips.
 	minRequestCount = 3
 	pathTimeout     = 100 * time.Millisecond
+	// congestedPathTimeout applies while the link itself drops packets. TCP would lose as many, and no budget limits its retransmissions.
+	congestedPathTimeout = 2 * time.Second
 	// After a failure the path is not probed for a time that doubles between these limits.
 	minHoldDown = 500 * time.Millisecond
 	maxHoldDown = 30 * time.Second
@@ -66,7 +68,8 @@ type Sender struct {
 
 	request   request
 	roundTrip time.Duration
-	lostCount uint64
+	// highestNumber and lostCount are from the last acknowledgement.
+	highestNumber, lostCount uint64
 	// repairNumber is the packet number of the last retransmission.
 	repairNumber uint64
 	// probeNumber is that of the first unanswered path probe to route, or 0.
@@ -91,6 +94,10 @@ type RepairPolicy struct {
 	IsRedundant bool
 	// RequestInterval is the time between two requests for an acknowledgement of urgent messages.
 	RequestInterval time.Duration
+	// IsCongested means that the sender's own link is overloaded.
+	IsCongested bool
+	// SamplesHeartbeats applies RequestInterval to all messages, because heartbeats alone may fill the link.
+	SamplesHeartbeats bool
 }
 
 // NewRepairPolicy returns the policy while messages wait for queueTime before they are sent.
@@ -101,14 +108,15 @@ func NewRepairPolicy(isRedundant bool, queueTime time.Duration, sessionCount int
 		delay = lossyTailLossProbeDelay
 	}
 	requestInterval := min(max(time.Duration(sessionCount)*sampleInterval, requestRetryInterval), maxRequestInterval)
-	return RepairPolicy{max(delay, queueTime*3/2), isRedundant, requestInterval}
+	return RepairPolicy{TailLossProbeDelay: max(delay, queueTime*3/2), IsRedundant: isRedundant, RequestInterval: requestInterval}
 }
 
 // Feedback is what one acknowledgement says about the network.
 type Feedback struct {
 	// RoundTrip is 0 without a sample.
 	RoundTrip time.Duration
-	LostCount int
+	// CoveredCount is the number of packets since those of the previous acknowledgement, and LostCount the number of new losses.
+	CoveredCount, LostCount int
 }
 
 // NewSender returns a sender for the connection between localAddress and peerAddress.
@@ -198,6 +206,8 @@ const (
 	DeliveryUrgent
 	// DeliveryReliable uses the connection, for this message and all unacknowledged ones.
 	DeliveryReliable
+	// DeliveryLast is DeliveryDeferred for a message that no other will follow soon. It stands in for the first tail loss probe.
+	DeliveryLast
 )
 
 // Send sends message, or a tail loss probe if message is empty and one is due.
@@ -205,7 +215,11 @@ const (
 func (s *Sender) Send(now time.Time, message []byte, delivery Delivery, policy RepairPolicy, batch *Batch) (nextCall time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.request.count >= minRequestCount && now.Sub(s.request.firstSent) >= pathTimeout+2*s.roundTrip {
+	timeout := pathTimeout
+	if policy.IsCongested {
+		timeout = congestedPathTimeout
+	}
+	if s.request.count >= minRequestCount && now.Sub(s.request.firstSent) >= timeout+2*s.roundTrip {
 		s.deactivatePath(now, batch)
 	}
 	switch {
@@ -213,7 +227,7 @@ func (s *Sender) Send(now time.Time, message []byte, delivery Delivery, policy R
 		s.writeSegments(message)
 		s.urgentEnd, s.lossProbeCount, s.lastSent = s.getEnd(), 0, now
 	case len(message) > 0:
-		s.sendMessage(now, message, delivery == DeliveryUrgent, policy, batch)
+		s.sendMessage(now, message, delivery, policy, batch)
 	case s.needsLossProbe() && now.Sub(s.lastSent) >= policy.TailLossProbeDelay:
 		s.lossProbeCount++
 		start := s.getRepeatOffset(s.getEnd())
@@ -230,14 +244,17 @@ func (s *Sender) needsLossProbe() bool {
 	return s.IsActive() && (s.base < s.urgentEnd || s.request.count > 0)
 }
 
-func (s *Sender) sendMessage(now time.Time, message []byte, isUrgent bool, policy RepairPolicy, batch *Batch) {
+func (s *Sender) sendMessage(now time.Time, message []byte, delivery Delivery, policy RepairPolicy, batch *Batch) {
 	start := s.getEnd()
 	s.unacknowledged = append(s.unacknowledged, message...)
 	interval := idleRequestInterval
-	if isUrgent {
-		s.urgentEnd, s.lossProbeCount, interval = s.getEnd(), 0, policy.RequestInterval
+	if delivery == DeliveryUrgent {
+		s.urgentEnd, s.lossProbeCount = s.getEnd(), 0
 	}
-	if s.request.count > 0 || len(s.unacknowledged) > maxUnacknowledgedSize/4 {
+	if delivery == DeliveryUrgent || policy.SamplesHeartbeats {
+		interval = policy.RequestInterval
+	}
+	if s.request.count > 0 || delivery == DeliveryLast && s.base < s.urgentEnd || len(s.unacknowledged) > maxUnacknowledgedSize/4 {
 		interval = requestRetryInterval
 	}
 	repeatStart := start
@@ -311,7 +328,8 @@ func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrP
 		return feedback
 	}
 	feedback.LostCount = int(max(received.lostCount, s.lostCount) - s.lostCount)
-	s.lostCount = max(received.lostCount, s.lostCount)
+	feedback.CoveredCount = max(int(max(received.highestNumber, s.highestNumber)-s.highestNumber), feedback.LostCount)
+	s.highestNumber, s.lostCount = max(received.highestNumber, s.highestNumber), max(received.lostCount, s.lostCount)
 	if s.request.number != 0 && received.highestNumber == s.request.number {
 		s.roundTrip, s.request.number = now.Sub(s.request.lastSent), 0
 		// Without the agent's own delay, a busy hypervisor does not look like a queue in the network.
@@ -343,7 +361,7 @@ func (s *Sender) discardAcknowledged(offset uint64) {
 func (s *Sender) validatePath(now time.Time, received acknowledgement, source netip.AddrPort, batch *Batch) {
 	switch {
 	case s.probeNumber != 0 && received.highestNumber >= s.probeNumber && source == s.route.Remote:
-		s.roundTrip, s.probeNumber, s.lostCount = now.Sub(s.request.lastSent), 0, received.lostCount
+		s.roundTrip, s.probeNumber, s.highestNumber, s.lostCount = now.Sub(s.request.lastSent), 0, received.highestNumber, received.lostCount
 		s.discardAcknowledged(received.offset)
 		s.isActive.Store(true)
 	case now.Sub(s.lastFailure) < s.holdDown:

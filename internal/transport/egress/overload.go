@@ -18,12 +18,13 @@ const (
 // causes delay without loss, and a bad cable loss without delay. See journal/congestion-collapse.md.
 type overloadState struct {
 	// isOverloaded lasts until the rate is at its peak again. It was last there at lastPeak.
-	isOverloaded                         bool
-	lastOverload, lastPeak, lastBulkIdle time.Time
+	isOverloaded                                           bool
+	lastOverload, lastPeak, lastBulkIdle, lastOverflowSign time.Time
 	// minRoundTrip is the base round trip without the baselines that may have included a queue.
 	minRoundTrip time.Duration
 	// growthCount counts the intervals in a row in which the queue has grown.
 	growthCount int
+	overflow    overflowSample
 }
 
 // IsOverloaded reports whether the rate is still lowered after an overload of the link.
@@ -68,6 +69,10 @@ func (l *PacketLimiter) detectOverload(now time.Time, roundTrip time.Duration, l
 	default:
 		return false
 	}
-	l.isOverloaded, l.lastOverload, l.baseRoundTrip, l.floorDelay = true, now, l.minRoundTrip, 0
+	l.beginOverload(now)
 	return true
+}
+
+func (l *PacketLimiter) beginOverload(now time.Time) {
+	l.isOverloaded, l.lastOverload, l.baseRoundTrip, l.floorDelay = true, now, l.minRoundTrip, 0
 }

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -20,6 +21,9 @@ const (
 	minSlowDuration = 250 * time.Millisecond
 	// maxDebtTime bounds the debt of a delta that has more packets than the budget.
 	maxDebtTime = 14 * time.Millisecond
+	// Charged packets take at most maxChargedShare of a congested link's budget, so changes advance whatever the agents send.
+	maxChargedShare = 0.5
+	maxUnpaidTime   = 100 * time.Millisecond
 )
 
 // Pacer is the token bucket of the deltas' packets. It delays nothing while the link and the CPU keep up.
@@ -32,7 +36,13 @@ type Pacer struct {
 	lastRefill, lastFastBatch time.Time
 	// batchDuration is the mean of the arguments of RecordBatch.
 	batchDuration atomic.Int64
+	// chargedCount sums the arguments of ChargePackets since the last Refill, and unpaidCount what earlier ones have left.
+	chargedCount atomic.Int64
+	unpaidCount  float64
 }
+
+// ChargePackets records packets that could not wait for the budget, or that the kernel sends in answer to an agent. Any goroutine may call it.
+func (p *Pacer) ChargePackets(packetCount int) { p.chargedCount.Add(int64(packetCount)) }
 
 // RecordBatch takes the time that the replica needed to apply one batch of its log. That grows when the controller is
 // short of CPU time, and fewer packets then leave more of it to commits. One goroutine may call it, concurrently with the other methods.
@@ -56,11 +66,16 @@ func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) {
 	} else if now.Sub(p.lastFastBatch) > minSlowDuration {
 		p.packetRate = min(linkRate, max(minCPURate, float64(sessionCount)/min(cpuBatchCount*batchDuration, MaxQueueTime/2).Seconds()))
 	}
+	added, paid := now.Sub(p.lastRefill).Seconds()*p.packetRate, 0.0
+	p.unpaidCount = min(p.unpaidCount+float64(p.chargedCount.Swap(0)), maxUnpaidTime.Seconds()*p.packetRate)
 	if linkRate < getPeakRate(sessionCount) {
 		burst = 2 * RoundInterval.Seconds() * p.packetRate // A late round makes up for one other.
+		paid = min(math.Floor(p.unpaidCount), maxChargedShare*added)
+		p.unpaidCount -= paid
+	} else {
+		p.unpaidCount = 0
 	}
-	p.tokens = min(p.tokens+now.Sub(p.lastRefill).Seconds()*p.packetRate, burst)
-	p.lastRefill = now
+	p.tokens, p.lastRefill = min(p.tokens+added-paid, burst), now
 }
 
 // GetRate returns the packets per second as of the last Refill.

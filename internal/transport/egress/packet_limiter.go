@@ -166,8 +166,12 @@ func (l *PacketLimiter) AddFeedback(now time.Time, roundTrip time.Duration, lost
 	}
 	if len(l.roundTrips) >= minSampleCount && now.Sub(l.intervalStart) >= duration {
 		l.adjustRate(now)
-		l.intervalStart, l.roundTrips, l.sentCount, l.lostCount, l.bulkDelay = now, l.roundTrips[:0], 0, 0, 0
+		l.beginInterval(now)
 	}
+}
+
+func (l *PacketLimiter) beginInterval(now time.Time) {
+	l.intervalStart, l.roundTrips, l.sentCount, l.lostCount, l.bulkDelay = now, l.roundTrips[:0], 0, 0, 0
 }
 
 func (l *PacketLimiter) isLossExcessive(loss float64) bool {
