@@ -257,7 +257,7 @@ func (a *Agent) update(source *link, record func(*selector)) {
 	}
 	// Each delta postpones the deadline, and an early timer is harmless, so most deltas leave the timer alone.
 	delay := a.selector.decide()
-	if follower, isFollower := a.table.host.(vswitch.CurrencyFollower); isFollower {
+	if follower, isFollower := a.config.Switch.(vswitch.CurrencyFollower); isFollower {
 		follower.SetCurrent(a.selector.master.contact != nil && a.selector.master.isSwept() && a.selector.master.failure == nil)
 	}
 	if deadline := elapsed + delay; deadline < a.timerDeadline || a.timerDeadline <= elapsed+delay*2/3 {
