@@ -47,6 +47,9 @@ func (n *Node) IsPeer(name string) bool { return n.membership.Load().FindPeer(na
 // GetClusterID returns the incarnation, or "" until a node with an empty disk has joined. It is lock-free.
 func (n *Node) GetClusterID() string { return *n.clusterID.Load() }
 
+// GetOrigin returns Status.Origin, without a call of the Raft loop.
+func (n *Node) GetOrigin() uint64 { return n.membership.Load().GetOrigin() }
+
 // GetStatus describes the node. Once the node has stopped, it repeats its last answer.
 func (n *Node) GetStatus() Status {
 	if current, ok := query(n, n.replica.GetStatus); ok {

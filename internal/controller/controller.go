@@ -50,6 +50,7 @@ type controller struct {
 	membersInOtherCluster atomic.Pointer[[]string]
 	progress              progressTracker
 	ports                 portStatusState
+	switches              switchStateExchange
 	callers               callerRegistry
 	denials               denialLog
 	reports               reportSender

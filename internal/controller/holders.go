@@ -22,14 +22,14 @@ import (
 // may hold an earlier form of it. A transaction that repeats an earlier one
 // affects no switch, so its version alone does not lead to those that lag.
 // It covers the switches that findUnexplainedSwitches does not return afterwards.
-// A switch at earlierFormVersion has no form of the resources that the removals lack. It is math.MaxUint64 unless they have each creation.
-func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference) (holders map[string]bool, earlierFormVersion uint64, err error) {
+// newResources has the keys of references if the removals have the creation of each, and is otherwise nil.
+func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference) (holders map[string]bool, newResources map[view.ResourceKey]bool, err error) {
 	if len(references) > intent.MaxOperations {
-		return nil, 0, newError(connect.CodeInvalidArgument, "resources has %d elements, expected at most %d", len(references), intent.MaxOperations)
+		return nil, nil, newError(connect.CodeInvalidArgument, "resources has %d elements, expected at most %d", len(references), intent.MaxOperations)
 	}
 	search := view.HolderSearch{Holders: map[string]bool{}}
 	if len(references) == 0 {
-		return search.Holders, 0, nil
+		return search.Holders, nil, nil
 	}
 	// isLocated says that the resource exists or that its deletion is on record.
 	isLocated := make(map[view.ResourceKey]bool, len(references))
@@ -37,10 +37,10 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 	for _, reference := range references {
 		kind, err := intent.ParseKind(reference.GetKind())
 		if err != nil {
-			return nil, 0, apiserver.ConvertError(err)
+			return nil, nil, apiserver.ConvertError(err)
 		}
 		if ctx.Err() != nil {
-			return nil, 0, ctx.Err()
+			return nil, nil, ctx.Err()
 		}
 		key := view.NewResourceKey(kind, reference.GetId())
 		keys = append(keys, key)
@@ -61,7 +61,7 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 	// The removals of an entry are published after its execution.
 	if inspectedVersion > c.machine.Removals.GetVersion() {
 		if err := c.waitForRead(ctx); err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
 	}
 	isNew := c.searchHolders(&search, isLocated)
@@ -74,9 +74,9 @@ func (c *controller) findHolders(ctx context.Context, snapshot *intent.Snapshot,
 		}
 	}
 	if slices.ContainsFunc(keys, func(key view.ResourceKey) bool { return !isNew[key] }) {
-		return search.Holders, math.MaxUint64, nil
+		return search.Holders, nil, nil
 	}
-	return search.Holders, c.machine.Removals.FindEarlierDeletion(isNew), nil
+	return search.Holders, isNew, nil
 }
 
 // searchHolders completes search through the current views and the removals, starting with those of the keys of isLocated.
@@ -111,7 +111,7 @@ func (c *controller) searchHolders(search *view.HolderSearch, isLocated map[view
 // findUnexplainedSwitches returns the hypervisors other than holders that may lack the result of references until they
 // confirm requiredVersion: the oldest one that the removals cover, or that of a tunnel IP, which every switch has.
 func (c *controller) findUnexplainedSwitches(
-	snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference, holders map[string]bool, earlierFormVersion uint64,
+	snapshot *intent.Snapshot, references []*holdfastv1.ResourceReference, holders map[string]bool, newResources map[view.ResourceKey]bool,
 ) (unexplained map[string]bool, requiredVersion uint64) {
 	if len(references) == 0 {
 		return nil, 0
@@ -122,9 +122,16 @@ func (c *controller) findUnexplainedSwitches(
 			tunnelVersion = max(tunnelVersion, c.machine.Removals.GetRootVersion(reference.Id))
 		}
 	}
-	return c.machine.Removals.FindUnexplained(slices.DeleteFunc(listHypervisors(snapshot), func(hypervisor string) bool {
+	candidates := c.machine.Switches.ListUnconfirmed(snapshot, max(tunnelVersion, c.machine.Removals.GetHighestHorizon()))
+	maps.DeleteFunc(candidates, func(hypervisor string, _ uint64) bool {
 		return holders[hypervisor] || tunnelVersion == 0 && !snapshot.MayHaveHadAgent(hypervisor)
-	}), tunnelVersion, earlierFormVersion)
+	})
+	// A switch at earlierFormVersion has no form of the resources that the removals lack.
+	earlierFormVersion := uint64(math.MaxUint64)
+	if len(candidates) > 0 && newResources != nil {
+		earlierFormVersion = c.machine.Removals.FindEarlierDeletion(newResources)
+	}
+	return c.machine.Removals.FindUnexplained(candidates, tunnelVersion, earlierFormVersion)
 }
 
 // runConfirmationRound removes from unexplained the hypervisors that have ever reported version, or do so within timeout.
@@ -142,7 +149,7 @@ func (c *controller) runConfirmationRound(ctx context.Context, version uint64, u
 		if err != nil {
 			return // A later round asks again.
 		}
-		c.machine.Removals.ConfirmVersion(version, response.Msg.Reached)
+		c.machine.Switches.ConfirmVersion(version, response.Msg.Reached...)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, hypervisor := range response.Msg.Reached {

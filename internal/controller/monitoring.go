@@ -45,11 +45,12 @@ func (c *controller) checkReady(status consensus.Status) error {
 	return nil
 }
 
-// sampleCluster feeds the status page. It also keeps the connections to the other members open.
+// sampleCluster feeds the status page and the table of the switches. It also keeps the connections to the other members open.
 func (c *controller) sampleCluster(ctx context.Context) {
 	now, reports := time.Now(), map[string]*peerapi.Report{}
 	var membersInOtherCluster []string
-	for _, result := range c.peers.GatherReports(ctx, false) {
+	results, _ := c.gatherReportsWithStates(ctx, false, peers.ReportTimeout)
+	for _, result := range results {
 		reports[result.Member.Name] = result.Report
 		if other, isOther := errors.AsType[*peers.OtherClusterError](result.Err); isOther && other.Status.HasMajority() {
 			membersInOtherCluster = append(membersInOtherCluster, result.Member.Name)

@@ -56,8 +56,16 @@ func (s peerService) GetReport(ctx context.Context, call *connect.Request[peerap
 		report.BacklogAgeMs = new(uint32(s.sessionServer.GetBacklogAge().Milliseconds()))
 	}
 	if call.Msg.IncludeAgents {
-		sessions := s.listRefreshedSessions(ctx)
+		listSessions := s.sessionServer.ListSessions
+		// On a stale replica, every switch is stale.
+		if call.Msg.SwitchStates != nil && s.node.GetReplicaLag().Staleness < staleAfter-returnReportTimeout {
+			listSessions = s.switches.publisher.ListIrregular
+		}
+		sessions := s.listRefreshedSessions(ctx, listSessions)
 		report.Agents, report.ExpiringCertificates = s.listLocalAgents(sessions), s.listExpiringCertificates(sessions)
+	}
+	if call.Msg.SwitchStates != nil {
+		report.SwitchStates = s.listSwitchChanges(call.Msg.SwitchStates)
 	}
 	return connect.NewResponse(report), nil
 }
@@ -80,8 +88,8 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 	}
 	response := &peerapi.WaitForSwitchesResponse{Reached: s.sessionServer.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}
 	if call.Msg.IncludesEndedSessions {
-		response.Reached = slices.Compact(slices.Sorted(slices.Values(slices.Concat(response.Reached,
-			s.sessionServer.FindFormerlyReached(call.Msg.Version, call.Msg.Hypervisors), s.machine.Removals.FindConfirmed(call.Msg.Version, call.Msg.Hypervisors)))))
+		s.readLocalSwitchStates()
+		response.Reached = slices.Compact(slices.Sorted(slices.Values(append(response.Reached, s.machine.Switches.FindConfirmed(call.Msg.Version, call.Msg.Hypervisors)...))))
 	}
 	if len(response.Reached) < len(call.Msg.Hypervisors) {
 		response.Duplicates = s.sessionServer.FindDuplicates(call.Msg.Hypervisors)

@@ -11,32 +11,29 @@ import (
 	"connectrpc.com/connect"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
-	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
-	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/controller/portstatus"
+	"github.com/nalora-cloud/holdfast/internal/controller/switchstate"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
-// awaitedReportTimeout is how long a master waits for the reports that a ListSwitchStates call asks for.
-const awaitedReportTimeout = 25 * time.Millisecond
-
 // portStatusState is what a controller keeps for the status of ports.
 type portStatusState struct {
-	publisher *portstatus.Publisher
-	tracker   portstatus.Tracker
-	source    portstatus.Source
-	tables    *portstatus.Tables
-	refreshes sharedComputation[struct{}]
+	source portstatus.Source
+	tables *portstatus.Tables
 }
 
 func (c *controller) initializePortStatus() {
-	c.ports.publisher = portstatus.NewPublisher(c.sessionServer.ListSessions)
+	c.switches.publisher = switchstate.NewPublisher(c.sessionServer.TakeSessionChanges)
 	c.ports.source = portstatus.Source{
-		Feed: c.machine.Feed, Tracker: &c.ports.tracker, ShareSnapshot: c.machine.ShareSnapshot,
-		RefreshTracker: func() { c.refreshSwitchStates(listHypervisors) }, WaitForRead: c.waitForRead,
+		Feed: c.machine.Feed, Switches: &c.machine.Switches, ShareSnapshot: c.machine.ShareSnapshot, WaitForRead: c.waitForRead,
+		RefreshSwitches: func() {
+			c.renewOpenRequests()
+			c.refreshSwitchStates(func(snapshot *intent.Snapshot) []string {
+				return c.machine.Switches.ListUnreported(time.Now(), snapshot)
+			})
+		},
 		ReserveMemory: func(ctx context.Context, byteCount int) error {
 			return apiserver.ReserveStreamResponse(ctx, 0, byteCount)
 		},
@@ -44,64 +41,23 @@ func (c *controller) initializePortStatus() {
 	c.ports.tables = portstatus.NewTables(c.ports.source)
 }
 
-func (s peerService) ListSwitchStates(ctx context.Context, call *connect.Request[peerapi.ListSwitchStatesRequest]) (*connect.Response[peerapi.ListSwitchStatesResponse], error) {
-	if name := call.Msg.RelayTo; name != "" {
-		call.Msg.RelayTo = ""
-		response, err := peers.ForwardCall(ctx, s.peers, name, call.Msg, peers.Client.ListSwitchStates)
-		if err != nil {
-			return nil, err
-		}
-		response.IsRelayed = true
-		return connect.NewResponse(response), nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, awaitedReportTimeout)
-	defer cancel()
-	s.sessionServer.WaitForVersion(ctx, call.Msg.AwaitedVersion, call.Msg.AwaitedHypervisors)
-	return connect.NewResponse(s.ports.publisher.ListChanges(call.Msg)), nil
-}
-
 // refreshSwitchStates repeats its round while one of the hypervisors of interest may be changing masters.
 func (c *controller) refreshSwitchStates(listOfInterest func(*intent.Snapshot) []string) {
 	for isMoving := true; isMoving; {
 		c.runSwitchStateRound()
-		tracker, now := &c.ports.tracker, time.Now()
-		if tracker.IsWarm(now) {
+		table, now := &c.machine.Switches, time.Now()
+		if table.IsWarm(now) {
 			return
 		}
 		snapshot := c.machine.GetHypervisorSnapshot()
 		isMoving = false
 		for _, hypervisor := range listOfInterest(snapshot) {
-			if mastership := snapshot.GetMastership(hypervisor); mastership.Epoch != 0 && tracker.MayBeMoving(now, hypervisor, mastership.Controller) {
-				tracker.Await(hypervisor, mastership.Epoch)
+			if mastership := snapshot.GetMastership(hypervisor); mastership.Epoch != 0 && table.MayBeMoving(now, hypervisor, mastership.Controller) {
+				table.Await(hypervisor, mastership.Epoch)
 				isMoving = true
 			}
 		}
 	}
-}
-
-// runSwitchStateRound asks every member what has changed, in a round that all callers share.
-func (c *controller) runSwitchStateRound() {
-	c.ports.refreshes.getResult(func(ctx context.Context) struct{} {
-		start, members := time.Now(), c.node.GetStatus().Members
-		ctx, cancel := context.WithTimeout(ctx, peers.ReportTimeout)
-		defer cancel()
-		var names []string
-		for _, member := range members {
-			names = append(names, member.Name)
-		}
-		requests := c.ports.tracker.TakeRequests(names)
-		peers.CallMembers(members, func(member consensus.Member) error {
-			ctx, cancel := c.peers.LimitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= peers.SuspectReportTimeout })
-			defer cancel()
-			master := c.peers.GetRelayingClient(member)
-			response, err := master.ListSwitchStates(ctx, connect.NewRequest(requests[member.Name]))
-			if err == nil { // Otherwise the member's reports expire.
-				c.ports.tracker.RecordResponse(time.Now(), member.Name, requests[member.Name], response.Msg)
-			}
-			return err
-		})
-		return struct{}{}
-	})
 }
 
 // readPortStatuses waits for the masters, so the caller must hold no gate. The bindings were read at version.
@@ -109,19 +65,20 @@ func (c *controller) readPortStatuses(ctx context.Context, version uint64, bindi
 	if len(bindings) == 0 {
 		return nil, nil
 	}
-	tracker, now, reports := &c.ports.tracker, time.Now(), portstatus.Reports{}
+	table, now, reports := &c.machine.Switches, time.Now(), portstatus.Reports{}
 	for _, binding := range bindings {
 		for _, hypervisor := range binding.ListHypervisors() {
-			reports[hypervisor] = tracker.GetSwitch(now, hypervisor)
-			if reports[hypervisor].Version < binding.Version {
-				tracker.Await(hypervisor, binding.Version)
+			if reports[hypervisor] = table.GetSwitch(now, hypervisor); reports[hypervisor].Version < binding.GetSwitchVersion() {
+				table.Await(hypervisor, binding.GetSwitchVersion())
+			} else {
+				table.Await(hypervisor, 0)
 			}
 		}
 	}
 	c.refreshSwitchStates(func(*intent.Snapshot) []string { return slices.Collect(maps.Keys(reports)) })
 	now = time.Now()
 	for hypervisor := range reports {
-		reports[hypervisor] = tracker.GetSwitch(now, hypervisor)
+		reports[hypervisor] = table.GetSwitch(now, hypervisor)
 	}
 	filter := intent.Filter{Kind: intent.KindPort}
 	if len(bindings) == 1 {

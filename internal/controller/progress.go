@@ -52,13 +52,9 @@ type progressTracker struct {
 
 func (c *controller) sampleProgress(ctx context.Context) {
 	go c.forgetRenewedCallers(ctx)
-	status, sessions := c.node.GetStatus(), c.sessionServer.ListSessions()
-	c.progress.record(time.Now(), status.AppliedIndex, status.CommitIndex, sessions)
-	for _, info := range sessions {
-		if !info.DuplicateIdentity {
-			c.machine.Removals.ConfirmVersion(info.Version, []string{info.Hypervisor})
-		}
-	}
+	// The views can be ahead of the node's applied index, and the floor must cover every version that was sent.
+	now, status := time.Now(), c.node.GetStatus()
+	c.progress.record(now, status.AppliedIndex, status.CommitIndex, c.switches.publisher.Sample(now, c.machine.Removals.GetVersion()))
 }
 
 func (p *progressTracker) record(now time.Time, appliedIndex, commitIndex uint64, sessions []session.Info) {
@@ -109,8 +105,8 @@ func (p *progressTracker) classifyAgent(now time.Time, info session.Info, stalen
 }
 
 // listRefreshedSessions first asks the agents that have returned with an old version for a report. Their next one can be a second away.
-func (c *controller) listRefreshedSessions(ctx context.Context) []session.Info {
-	sessions := c.sessionServer.ListSessions()
+func (c *controller) listRefreshedSessions(ctx context.Context, listSessions func() []session.Info) []session.Info {
+	sessions := listSessions()
 	var returned []string
 	for _, info := range sessions {
 		if info.ReturnLag > staleAfter && info.HoldReason == "" && info.SwitchError == "" && info.UnreachedEpochAge <= staleAfter {
@@ -123,7 +119,7 @@ func (c *controller) listRefreshedSessions(ctx context.Context) []session.Info {
 	ctx, cancel := context.WithTimeout(ctx, returnReportTimeout)
 	defer cancel()
 	c.sessionServer.WaitForVersion(ctx, 1, returned) // An agent reports version 0 until its switch has the snapshot.
-	return c.sessionServer.ListSessions()
+	return listSessions()
 }
 
 // listLocalAgents describes the agents that this controller masters, or refuses as outdated.

@@ -62,13 +62,13 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 	if err := s.limits.waitGate.EnterUntilResponse(ctx); err != nil {
 		return nil, err
 	}
-	holders, earlierFormVersion, err := s.findHolders(ctx, snapshot, request.Resources)
+	holders, newResources, err := s.findHolders(ctx, snapshot, request.Resources)
 	if err != nil {
 		return nil, err
 	}
 	lagging, duplicates := s.findAffectedHypervisors(snapshot, request, holders), map[string]bool{}
 	health := waitHealth{snapshot.CountResources(intent.KindHypervisor) > 1, map[string]*protocol.Health{}, s.newInactivePortTest(request)}
-	unexplained, requiredVersion := s.findUnexplainedSwitches(snapshot, request.Resources, lagging, earlierFormVersion)
+	unexplained, requiredVersion := s.findUnexplainedSwitches(snapshot, request.Resources, lagging, newResources)
 	apiserver.ReleaseEarly(ctx)
 	skipped := slices.Concat(removeInMaintenance(lagging, snapshot.GetSettings()), removeInMaintenance(unexplained, snapshot.GetSettings()))
 	slices.Sort(skipped)
@@ -153,7 +153,7 @@ func (s intentService) runWaitRound(ctx context.Context, version uint64, lagging
 			delete(lagging, hypervisor)
 		}
 		health.record(hypervisors, response.Conditions)
-		s.machine.Removals.ConfirmVersion(version, response.Reached)
+		s.machine.Switches.ConfirmVersion(version, response.Reached...)
 		for _, hypervisor := range response.Reached {
 			if health.canForward(hypervisor) && !health.isPending(hypervisor) {
 				delete(lagging, hypervisor)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -109,12 +108,17 @@ func (c *controller) getClusterStatus(ctx context.Context, maxListedCount int) *
 	}
 	// The log position is read first, so that entries committed during the call do not count as lag.
 	local := c.getLocalStatus()
-	reports := c.peers.GatherReportsForListing(ctx)
-	snapshot := c.machine.GetHypervisorSnapshot()
-	status := summarizeControllers(local, reports, snapshot.GetSettings())
-	agents := mergeAgents(reports, snapshot)
+	reports, summary := c.gatherAgentSummary(ctx, maxListedCount)
+	var agents []*holdfastv1.AgentStatus
+	if summary == nil {
+		reports = c.peers.GatherReportsForListing(ctx)
+		snapshot := c.machine.GetHypervisorSnapshot()
+		agents = mergeAgents(reports, snapshot)
+		summary = summarizeAgents(markMaintenance(agents, snapshot.GetSettings()), maxListedCount)
+	}
+	status := summarizeControllers(local, reports, c.machine.GetSettings())
 	c.describeFeatureVersions(status, reports, agents)
-	status.Agents = summarizeAgents(markMaintenance(agents, snapshot.GetSettings()), maxListedCount)
+	status.Agents = summary
 	status.Warnings = append(listWarnings(local, status), listSeedWarnings(reports)...)
 	c.describeMembership(status, reports)
 	status.Warnings = append(status.Warnings, listRefusalWarnings(reports)...)
@@ -156,24 +160,16 @@ func summarizeControllers(local *holdfastv1.LocalStatus, reports []peers.MemberR
 	return status
 }
 
-// mergeAgents returns every registered or connected hypervisor, sorted. Of two
-// sessions of one hypervisor, that with the higher epoch counts.
+// mergeAgents returns every registered or connected hypervisor, sorted.
 func mergeAgents(reports []peers.MemberReport, snapshot *intent.Snapshot) []*holdfastv1.AgentStatus {
-	agents := make(map[string]*holdfastv1.AgentStatus, snapshot.CountResources(intent.KindHypervisor))
-	for _, result := range reports {
-		for _, agent := range result.Report.GetAgents() {
-			if agent.Epoch >= agents[agent.Hypervisor].GetEpoch() {
-				agents[agent.Hypervisor] = agent
-			}
-		}
-	}
+	agents := selectLatestAgents(reports)
 	for _, hypervisor := range listHypervisors(snapshot) {
 		if agents[hypervisor] == nil {
 			agents[hypervisor] = &holdfastv1.AgentStatus{Hypervisor: hypervisor, State: agentUnconnected}
 		}
 		agents[hypervisor].Registered = true
 	}
-	return slices.SortedFunc(maps.Values(agents), func(a, b *holdfastv1.AgentStatus) int { return cmp.Compare(a.Hypervisor, b.Hypervisor) })
+	return sortAgents(agents)
 }
 
 // markMaintenance returns agents. A decision that needs every hypervisor, such as a raise, must not use it.

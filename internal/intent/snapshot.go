@@ -22,6 +22,11 @@ type Snapshot struct {
 // GetVersion returns the index of the last applied log entry.
 func (s *Snapshot) GetVersion() uint64 { return s.version }
 
+// HasSameHypervisors reports whether no hypervisor was written between two results of State.SnapshotHypervisors.
+func (s *Snapshot) HasSameHypervisors(other *Snapshot) bool {
+	return s.tables[tableHypervisors].IsUnchangedSince(&other.tables[tableHypervisors])
+}
+
 // CountResources returns the number of resources of kind.
 func (s *Snapshot) CountResources(kind Kind) int { return s.tables[kind.getTable()].Len() }
 

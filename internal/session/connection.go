@@ -307,9 +307,7 @@ func (c *connection) end(refusal *protocol.Refusal) {
 	if c.server.sessions[c.hypervisor] == c {
 		delete(c.server.sessions, c.hypervisor)
 		c.server.paths.RemoveSession(c.path)
-		if !c.probe.DuplicateIdentity {
-			c.server.finalVersions[c.hypervisor] = max(c.server.finalVersions[c.hypervisor], c.probe.Version)
-		}
+		c.markChanged()
 	}
 	c.releaseWaiters()
 	c.endQuery(nil)

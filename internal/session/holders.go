@@ -1,8 +1,6 @@
 package session
 
 import (
-	"slices"
-
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
@@ -16,11 +14,4 @@ func (srv *Server) FindHolders(search *view.HolderSearch) {
 		srv.store.AdvanceSearch(search, holderSearchSteps)
 		srv.mutex.Unlock()
 	}
-}
-
-// FindFormerlyReached returns those of hypervisors that have no session here, and reported at least version in an earlier one.
-func (srv *Server) FindFormerlyReached(version uint64, hypervisors []string) []string {
-	srv.mutex.Lock()
-	defer srv.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(hypervisors), func(name string) bool { return srv.sessions[name] != nil || srv.finalVersions[name] < version })
 }

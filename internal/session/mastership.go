@@ -183,6 +183,7 @@ func (srv *Server) applyAcquisition(acquisition Acquisition) {
 	delete(srv.acquiring, c.acquireNonce)
 	c.state, c.epoch, c.transferring = stateSnapshot, acquisition.Epoch, true
 	srv.sessions[c.hypervisor] = c
+	c.markChanged()
 	phasetrace.RecordSwitch(phasetrace.Granted, c.hypervisor, 0)
 	srv.statistics.SessionsStarted++
 	c.awaitsSnapshot = true

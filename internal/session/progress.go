@@ -81,29 +81,39 @@ type Statistics struct {
 // ListSessions returns the sessions, sorted by hypervisor.
 func (srv *Server) ListSessions() []Info {
 	srv.mutex.Lock()
-	now := time.Now()
-	infos := make([]Info, 0, len(srv.sessions))
-	for _, c := range srv.sessions {
-		sentVersion := c.sentVersion
-		if !c.getUnsentSince().IsZero() {
-			sentVersion = srv.store.GetVersion()
-		}
-		var returnLag time.Duration
-		if c.probe.Version < c.epoch {
-			returnLag = srv.versions.getUnreachedAge(c.switchVersion, now)
-		}
-		infos = append(infos, Info{
-			Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release, TunnelIP: entry.IP(c.tunnelIP), PhysicalNetworks: c.physicalNetworks,
-			SentVersion: sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
-			ReturnLag: returnLag, HelloVersion: c.switchVersion, PreviousEpoch: c.previousEpoch,
-			UnreachedEpochAge: srv.epochs[c.hypervisor].getUnreachedAge(max(c.probe.Version, c.switchVersion), now),
-			FlowCount:         c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
-			DuplicateIdentity: c.probe.DuplicateIdentity, Health: c.probe.Health, CertificateExpiry: c.probe.CertificateExpiry,
-		})
-	}
+	infos := srv.describeSessions()
 	srv.mutex.Unlock()
 	slices.SortFunc(infos, func(a, b Info) int { return strings.Compare(a.Hypervisor, b.Hypervisor) })
 	return infos
+}
+
+// describeSessions requires Server.mutex, as does describeSession.
+func (srv *Server) describeSessions() []Info {
+	now, infos := time.Now(), make([]Info, 0, len(srv.sessions))
+	for _, c := range srv.sessions {
+		infos = append(infos, c.describeSession(now))
+	}
+	return infos
+}
+
+func (c *connection) describeSession(now time.Time) Info {
+	srv := c.server
+	sentVersion := c.sentVersion
+	if !c.getUnsentSince().IsZero() {
+		sentVersion = srv.store.GetVersion()
+	}
+	var returnLag time.Duration
+	if c.probe.Version < c.epoch {
+		returnLag = srv.versions.getUnreachedAge(c.switchVersion, now)
+	}
+	return Info{
+		Hypervisor: c.hypervisor, Address: c.address, Epoch: c.epoch, Release: c.release, TunnelIP: entry.IP(c.tunnelIP), PhysicalNetworks: c.physicalNetworks,
+		SentVersion: sentVersion, Version: c.probe.Version, ReportAge: now.Sub(c.lastProbe),
+		ReturnLag: returnLag, HelloVersion: c.switchVersion, PreviousEpoch: c.previousEpoch,
+		UnreachedEpochAge: srv.epochs[c.hypervisor].getUnreachedAge(max(c.probe.Version, c.switchVersion), now),
+		FlowCount:         c.probe.FlowCount, HoldReason: c.probe.HoldReason, SwitchError: c.probe.SwitchError,
+		DuplicateIdentity: c.probe.DuplicateIdentity, Health: c.probe.Health, CertificateExpiry: c.probe.CertificateExpiry,
+	}
 }
 
 // GetStatistics returns the current statistics.
@@ -126,6 +136,9 @@ func (srv *Server) GetStatistics() Statistics {
 
 // recordProbe stores a session's report; the next heartbeat echoes its nonce. The caller holds Server.mutex.
 func (c *connection) recordProbe(probe *protocol.Probe) {
+	if !isRoutine(c.probe, probe) {
+		c.markChanged()
+	}
 	isRepeated := c.probe.RequestsStatus
 	c.probe, c.lastProbe = probe, time.Now()
 	if probe.RequestsStatus {

@@ -130,8 +130,8 @@ type Server struct {
 	outdated       map[string]OutdatedAgent
 	// sessions holds the connections that have the current epoch of their hypervisor.
 	sessions map[string]*connection
-	// finalVersions has the highest version that each switch reported in a session here that has ended.
-	finalVersions map[string]uint64
+	// changedSessions is the next finalVersions of TakeSessionChanges.
+	changedSessions map[string]uint64
 	// epochs covers the hypervisors of all controllers.
 	epochs map[string]epochHistory
 	// versions dates the recent versions of store.
@@ -164,7 +164,7 @@ func NewServer(config Config) *Server {
 		outdated:         map[string]OutdatedAgent{},
 		sessions:         map[string]*connection{},
 		acquiring:        map[uint64]*connection{},
-		finalVersions:    map[string]uint64{},
+		changedSessions:  map[string]uint64{},
 		epochs:           map[string]epochHistory{},
 	}
 	server.sender = newSender(server)

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"maps"
 	"sort"
 
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -18,8 +17,6 @@ type DeletionHistory struct {
 	// Keys has the deleted resources, oldest first, and Versions their versions. The elements are never overwritten.
 	Keys     []ResourceKey
 	Versions []uint64
-	// ConfirmedVersions has a version that each hypervisor's switch is known to have reached.
-	ConfirmedVersions map[string]uint64
 }
 
 // RecordDeletions follows the execution of the entry at version.
@@ -48,38 +45,14 @@ func (l *RemovalLog) BeginIncarnation(version uint64) {
 func (l *RemovalLog) ExportDeletions() DeletionHistory {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	exported := l.deletions
-	exported.ConfirmedVersions = maps.Clone(exported.ConfirmedVersions)
-	return exported
+	return l.deletions
 }
 
-// HasConfirmedHorizon reports whether a switch is past the horizon of the deletions now, and was not in saved.
-func (l *RemovalLog) HasConfirmedHorizon(saved map[string]uint64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for hypervisor, version := range l.deletions.ConfirmedVersions {
-		if saved[hypervisor] < l.deletions.Horizon && version >= l.deletions.Horizon {
-			return true
-		}
-	}
-	return false
-}
-
-// ImportDeletions replaces the deletions by those of history, and adds its confirmed versions.
+// ImportDeletions replaces the deletions by those of history.
 func (l *RemovalLog) ImportDeletions(history DeletionHistory) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.deletions.Horizon, l.deletions.Keys, l.deletions.Versions = history.Horizon, history.Keys, history.Versions
-	for hypervisor, version := range history.ConfirmedVersions {
-		l.deletions.confirmVersion(version, hypervisor)
-	}
-}
-
-func (h *DeletionHistory) confirmVersion(version uint64, hypervisor string) {
-	if h.ConfirmedVersions == nil {
-		h.ConfirmedVersions = map[string]uint64{}
-	}
-	h.ConfirmedVersions[hypervisor] = max(h.ConfirmedVersions[hypervisor], version)
+	l.deletions = history
 }
 
 // FindEarlierDeletion returns the last version before the removals that may have deleted one of resources, or 0.
@@ -87,22 +60,14 @@ func (l *RemovalLog) FindEarlierDeletion(resources map[ResourceKey]bool) uint64 
 	l.mutex.Lock()
 	history, lastVersion := l.deletions, max(l.horizon, l.startVersion)
 	l.mutex.Unlock()
+	var filter keyFilter // It is several times faster than the map.
+	for key := range resources {
+		filter.add(key)
+	}
 	for index := sort.Search(len(history.Versions), func(index int) bool { return history.Versions[index] > lastVersion }) - 1; index >= 0; index-- {
-		if resources[history.Keys[index]] {
+		if key := history.Keys[index]; filter.mayContain(key) && resources[key] {
 			return history.Versions[index]
 		}
 	}
 	return history.Horizon
-}
-
-// FindConfirmed returns those of hypervisors whose switches are known to have reached version.
-func (l *RemovalLog) FindConfirmed(version uint64, hypervisors []string) (confirmed []string) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, hypervisor := range hypervisors {
-		if l.deletions.ConfirmedVersions[hypervisor] >= version {
-			confirmed = append(confirmed, hypervisor)
-		}
-	}
-	return confirmed
 }

@@ -2,6 +2,8 @@ package view
 
 import (
 	"iter"
+	"maps"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -97,7 +99,7 @@ func ListPartitions(resource intent.Resource, featureVersion uint32) (partitions
 	return slices.Compact(partitions)
 }
 
-// A RemovalLog keeps at most 8 MiB.
+// A RemovalLog keeps at most 8 MiB, and 2 MiB of filters.
 const (
 	removalSegmentLength = 4096
 	maxRemovalSegments   = 128
@@ -114,14 +116,40 @@ type RemovalLog struct {
 	version, startVersion, horizon uint64
 	// horizons has the hypervisors whose switches the log explains only from a later version.
 	horizons map[string]uint64
+	// lastRootHorizon is the highest that recordRoots has set.
+	lastRootHorizon uint64
 	// rootVersions has the last version that registered or deleted each hypervisor, or changed its tunnel IP.
 	rootVersions map[string]uint64
 	deletions    DeletionHistory
 }
 
 type removalSegment struct {
-	removals    []Removal
+	removals []Removal
+	// filter has the resources of removals. It is read only once the segment is full.
+	filter      *keyFilter
 	lastVersion uint64
+}
+
+// keyFilter is a Bloom filter with one word per key. It has 32 bits for each removal of a segment.
+type keyFilter [removalSegmentLength / 2]uint64
+
+func (f *keyFilter) locateKey(key ResourceKey) (word *uint64, mask uint64) {
+	high, low := bits.Mul64(uint64(key), 0x9e3779b97f4a7c15)
+	hash := (high ^ low) * 0xd6e8feb86659fd93
+	for shift := 16; shift < 52; shift += 6 {
+		mask |= 1 << (hash >> shift % 64)
+	}
+	return &f[hash>>52%uint64(len(f))], mask
+}
+
+func (f *keyFilter) add(key ResourceKey) {
+	word, mask := f.locateKey(key)
+	*word |= mask
+}
+
+func (f *keyFilter) mayContain(key ResourceKey) bool {
+	word, mask := f.locateKey(key)
+	return *word&mask == mask
 }
 
 // Reset starts the log at version, when the switches of hypervisors may hold any earlier one.
@@ -147,10 +175,11 @@ func (l *RemovalLog) Append(version uint64, update *Update) {
 			if len(l.segments) == maxRemovalSegments {
 				l.horizon, l.segments = max(l.horizon, l.segments[0].lastVersion), slices.Delete(l.segments, 0, 1)
 			}
-			l.segments = append(l.segments, removalSegment{removals: make([]Removal, 0, removalSegmentLength)})
+			l.segments = append(l.segments, removalSegment{removals: make([]Removal, 0, removalSegmentLength), filter: new(keyFilter)})
 		}
 		last := &l.segments[len(l.segments)-1]
 		last.removals, last.lastVersion = append(last.removals, added), version
+		last.filter.add(added.Resource)
 	}
 }
 
@@ -169,7 +198,7 @@ func (l *RemovalLog) recordRoots(update *Update) {
 		l.rootVersions[removed.Hypervisor] = l.version
 		// A hypervisor that is registered again gets another root, to which no removal leads.
 		if addedRoots[removed.Hypervisor] != removed.Partition {
-			l.horizons[removed.Hypervisor] = l.version
+			l.horizons[removed.Hypervisor], l.lastRootHorizon = l.version, l.version
 		}
 	}
 }
@@ -188,28 +217,26 @@ func (l *RemovalLog) GetVersion() uint64 {
 	return l.version
 }
 
-// ConfirmVersion records that the switches of hypervisors have reached version.
-func (l *RemovalLog) ConfirmVersion(version uint64, hypervisors []string) {
+// GetHighestHorizon returns a version from which the log explains every switch.
+func (l *RemovalLog) GetHighestHorizon() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, hypervisor := range hypervisors {
-		l.deletions.confirmVersion(version, hypervisor)
-	}
+	return max(l.horizon, l.startVersion, l.lastRootHorizon)
 }
 
-// FindUnexplained returns those of hypervisors whose switches may precede minVersion, or the log, in
+// FindUnexplained returns those keys of confirmedVersions whose switches may precede minVersion, or the log, in
 // which case they may hold any resource. A switch at requiredVersion precedes neither.
 // A switch from before the log is explained if it has reached earlierFormVersion, from which on no form of the resources precedes the log.
-func (l *RemovalLog) FindUnexplained(hypervisors []string, minVersion, earlierFormVersion uint64) (unexplained map[string]bool, requiredVersion uint64) {
+func (l *RemovalLog) FindUnexplained(confirmedVersions map[string]uint64, minVersion, earlierFormVersion uint64) (unexplained map[string]bool, requiredVersion uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	unexplained = map[string]bool{}
-	for _, hypervisor := range hypervisors {
+	for hypervisor, confirmedVersion := range confirmedVersions {
 		horizon := max(l.horizon, l.horizons[hypervisor])
 		if horizon <= max(l.horizon, l.startVersion) {
 			horizon = min(horizon, earlierFormVersion)
 		}
-		if version := max(minVersion, horizon); l.deletions.ConfirmedVersions[hypervisor] < version {
+		if version := max(minVersion, horizon); confirmedVersion < version {
 			unexplained[hypervisor], requiredVersion = true, max(requiredVersion, version)
 		}
 	}
@@ -221,7 +248,11 @@ func (l *RemovalLog) FindRemovals(resources map[ResourceKey]bool) (found []Remov
 	l.mutex.Lock()
 	segments := slices.Clone(l.segments)
 	l.mutex.Unlock()
+	keys := slices.Collect(maps.Keys(resources))
 	for _, segment := range segments {
+		if len(segment.removals) == removalSegmentLength && !slices.ContainsFunc(keys, segment.filter.mayContain) {
+			continue
+		}
 		for _, removal := range segment.removals {
 			if _, isSelected := resources[removal.Resource]; isSelected {
 				found = append(found, removal)

@@ -32,7 +32,10 @@ type GetReportRequest struct {
 	// Set by a caller that has handed over and is about to exit: its started_at, in Unix nanoseconds.
 	StoppingProcessStart int64 `protobuf:"varint,40,opt,name=stopping_process_start,json=stoppingProcessStart,proto3" json:"stopping_process_start,omitempty"`
 	// If set, the called controller returns the report of the member of this name. The previous release returns its own.
-	RelayTo       string `protobuf:"bytes,41,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	RelayTo string `protobuf:"bytes,41,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	// If set, the report has switch_states, and its agents may omit those that are current and have nothing else to report.
+	// The previous release ignores it.
+	SwitchStates  *ListSwitchStatesRequest `protobuf:"bytes,42,opt,name=switch_states,json=switchStates,proto3" json:"switch_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +91,13 @@ func (x *GetReportRequest) GetRelayTo() string {
 	return ""
 }
 
+func (x *GetReportRequest) GetSwitchStates() *ListSwitchStatesRequest {
+	if x != nil {
+		return x.SwitchStates
+	}
+	return nil
+}
+
 // The counters run from status.started_at.
 type Report struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -108,7 +118,8 @@ type Report struct {
 	// With include_agents: the certificates that this controller has seen and that expire soon.
 	ExpiringCertificates []*PresentedCertificate `protobuf:"bytes,80,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
 	// One sentence for each cause for which this controller has recently refused connections.
-	Refusals      []string `protobuf:"bytes,81,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals      []string                  `protobuf:"bytes,81,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	SwitchStates  *ListSwitchStatesResponse `protobuf:"bytes,82,opt,name=switch_states,json=switchStates,proto3" json:"switch_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +224,13 @@ func (x *Report) GetRefusals() []string {
 	return nil
 }
 
+func (x *Report) GetSwitchStates() *ListSwitchStatesResponse {
+	if x != nil {
+		return x.SwitchStates
+	}
+	return nil
+}
+
 type PresentedCertificate struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Identity            string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -273,6 +291,12 @@ type ListSwitchStatesRequest struct {
 	// The call briefly waits for these switches to report awaited_version.
 	AwaitedHypervisors []string `protobuf:"bytes,3,rep,name=awaited_hypervisors,json=awaitedHypervisors,proto3" json:"awaited_hypervisors,omitempty"`
 	AwaitedVersion     uint64   `protobuf:"varint,4,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
+	// The caller reads floor_version, so it needs no new version of a switch that follows_floor. The previous release never sets it.
+	AcceptsFloor bool `protobuf:"varint,5,opt,name=accepts_floor,json=acceptsFloor,proto3" json:"accepts_floor,omitempty"`
+	// With accepts_floor, the response has the present states of these and of the awaited hypervisors.
+	ListedHypervisors []string `protobuf:"bytes,6,rep,name=listed_hypervisors,json=listedHypervisors,proto3" json:"listed_hypervisors,omitempty"`
+	// The call waits up to a second for a state to change.
+	WaitsForChange bool `protobuf:"varint,7,opt,name=waits_for_change,json=waitsForChange,proto3" json:"waits_for_change,omitempty"`
 	// If set, the called controller passes the request on to the member of this name.
 	RelayTo       string `protobuf:"bytes,40,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -337,6 +361,27 @@ func (x *ListSwitchStatesRequest) GetAwaitedVersion() uint64 {
 	return 0
 }
 
+func (x *ListSwitchStatesRequest) GetAcceptsFloor() bool {
+	if x != nil {
+		return x.AcceptsFloor
+	}
+	return false
+}
+
+func (x *ListSwitchStatesRequest) GetListedHypervisors() []string {
+	if x != nil {
+		return x.ListedHypervisors
+	}
+	return nil
+}
+
+func (x *ListSwitchStatesRequest) GetWaitsForChange() bool {
+	if x != nil {
+		return x.WaitsForChange
+	}
+	return false
+}
+
 func (x *ListSwitchStatesRequest) GetRelayTo() string {
 	if x != nil {
 		return x.RelayTo
@@ -349,6 +394,11 @@ type ListSwitchStatesResponse struct {
 	ProcessId uint64                 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	Sequence  uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	States    []*SwitchState         `protobuf:"bytes,3,rep,name=states,proto3" json:"states,omitempty"`
+	// Each switch whose last state has follows_floor has reported at least this version.
+	FloorVersion uint64 `protobuf:"varint,4,opt,name=floor_version,json=floorVersion,proto3" json:"floor_version,omitempty"`
+	// The cluster incarnation of the versions. The previous release states none, no floor and no confirmed version.
+	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Origin    uint64 `protobuf:"fixed64,6,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Confirms relay_to, which the previous release ignores.
 	IsRelayed     bool `protobuf:"varint,40,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -406,6 +456,27 @@ func (x *ListSwitchStatesResponse) GetStates() []*SwitchState {
 	return nil
 }
 
+func (x *ListSwitchStatesResponse) GetFloorVersion() uint64 {
+	if x != nil {
+		return x.FloorVersion
+	}
+	return 0
+}
+
+func (x *ListSwitchStatesResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ListSwitchStatesResponse) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 func (x *ListSwitchStatesResponse) GetIsRelayed() bool {
 	if x != nil {
 		return x.IsRelayed
@@ -422,9 +493,14 @@ type SwitchState struct {
 	// Absent if it is unchanged.
 	Condition *SwitchCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
 	// If epoch is 0: the age of the last report that was published.
-	ReportAgeMs   uint64 `protobuf:"varint,5,opt,name=report_age_ms,json=reportAgeMs,proto3" json:"report_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReportAgeMs uint64 `protobuf:"varint,5,opt,name=report_age_ms,json=reportAgeMs,proto3" json:"report_age_ms,omitempty"`
+	// 0 without a session. A session can lack a current report.
+	SessionEpoch uint64 `protobuf:"varint,6,opt,name=session_epoch,json=sessionEpoch,proto3" json:"session_epoch,omitempty"`
+	FollowsFloor bool   `protobuf:"varint,7,opt,name=follows_floor,json=followsFloor,proto3" json:"follows_floor,omitempty"`
+	// The highest version that the switch has reported to this process, other than with a duplicate identity.
+	ConfirmedVersion uint64 `protobuf:"varint,8,opt,name=confirmed_version,json=confirmedVersion,proto3" json:"confirmed_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SwitchState) Reset() {
@@ -488,6 +564,27 @@ func (x *SwitchState) GetCondition() *SwitchCondition {
 func (x *SwitchState) GetReportAgeMs() uint64 {
 	if x != nil {
 		return x.ReportAgeMs
+	}
+	return 0
+}
+
+func (x *SwitchState) GetSessionEpoch() uint64 {
+	if x != nil {
+		return x.SessionEpoch
+	}
+	return 0
+}
+
+func (x *SwitchState) GetFollowsFloor() bool {
+	if x != nil {
+		return x.FollowsFloor
+	}
+	return false
+}
+
+func (x *SwitchState) GetConfirmedVersion() uint64 {
+	if x != nil {
+		return x.ConfirmedVersion
 	}
 	return 0
 }
@@ -1129,11 +1226,12 @@ var File_internal_controller_peerapi_peer_proto protoreflect.FileDescriptor
 
 const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
-	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"\x8a\x01\n" +
+	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"\xdd\x01\n" +
 	"\x10GetReportRequest\x12%\n" +
 	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\x124\n" +
 	"\x16stopping_process_start\x18( \x01(\x03R\x14stoppingProcessStart\x12\x19\n" +
-	"\brelay_to\x18) \x01(\tR\arelayTo\"\xfc\x03\n" +
+	"\brelay_to\x18) \x01(\tR\arelayTo\x12Q\n" +
+	"\rswitch_states\x18* \x01(\v2,.holdfast.peerapi.v1.ListSwitchStatesRequestR\fswitchStates\"\xd0\x04\n" +
 	"\x06Report\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x120\n" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +
@@ -1144,25 +1242,33 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\fsilent_seeds\x18< \x03(\tR\vsilentSeeds\x12)\n" +
 	"\x0ebacklog_age_ms\x18F \x01(\rH\x00R\fbacklogAgeMs\x88\x01\x01\x12^\n" +
 	"\x15expiring_certificates\x18P \x03(\v2).holdfast.peerapi.v1.PresentedCertificateR\x14expiringCertificates\x12\x1a\n" +
-	"\brefusals\x18Q \x03(\tR\brefusalsB\x11\n" +
+	"\brefusals\x18Q \x03(\tR\brefusals\x12R\n" +
+	"\rswitch_states\x18R \x01(\v2-.holdfast.peerapi.v1.ListSwitchStatesResponseR\fswitchStatesB\x11\n" +
 	"\x0f_backlog_age_ms\"g\n" +
 	"\x14PresentedCertificate\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x123\n" +
-	"\x16not_after_unix_seconds\x18\x02 \x01(\x03R\x13notAfterUnixSeconds\"\xc9\x01\n" +
+	"\x16not_after_unix_seconds\x18\x02 \x01(\x03R\x13notAfterUnixSeconds\"\xc7\x02\n" +
 	"\x17ListSwitchStatesRequest\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12/\n" +
 	"\x13awaited_hypervisors\x18\x03 \x03(\tR\x12awaitedHypervisors\x12'\n" +
-	"\x0fawaited_version\x18\x04 \x01(\x04R\x0eawaitedVersion\x12\x19\n" +
-	"\brelay_to\x18( \x01(\tR\arelayTo\"\xae\x01\n" +
+	"\x0fawaited_version\x18\x04 \x01(\x04R\x0eawaitedVersion\x12#\n" +
+	"\raccepts_floor\x18\x05 \x01(\bR\facceptsFloor\x12-\n" +
+	"\x12listed_hypervisors\x18\x06 \x03(\tR\x11listedHypervisors\x12(\n" +
+	"\x10waits_for_change\x18\a \x01(\bR\x0ewaitsForChange\x12\x19\n" +
+	"\brelay_to\x18( \x01(\tR\arelayTo\"\x8a\x02\n" +
 	"\x18ListSwitchStatesResponse\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x128\n" +
-	"\x06states\x18\x03 \x03(\v2 .holdfast.peerapi.v1.SwitchStateR\x06states\x12\x1d\n" +
+	"\x06states\x18\x03 \x03(\v2 .holdfast.peerapi.v1.SwitchStateR\x06states\x12#\n" +
+	"\rfloor_version\x18\x04 \x01(\x04R\ffloorVersion\x12\x1d\n" +
 	"\n" +
-	"is_relayed\x18( \x01(\bR\tisRelayed\"\xc5\x01\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12\x16\n" +
+	"\x06origin\x18\x06 \x01(\x06R\x06origin\x12\x1d\n" +
+	"\n" +
+	"is_relayed\x18( \x01(\bR\tisRelayed\"\xbc\x02\n" +
 	"\vSwitchState\x12\x1e\n" +
 	"\n" +
 	"hypervisor\x18\x01 \x01(\tR\n" +
@@ -1170,7 +1276,10 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12B\n" +
 	"\tcondition\x18\x04 \x01(\v2$.holdfast.peerapi.v1.SwitchConditionR\tcondition\x12\"\n" +
-	"\rreport_age_ms\x18\x05 \x01(\x04R\vreportAgeMs\"/\n" +
+	"\rreport_age_ms\x18\x05 \x01(\x04R\vreportAgeMs\x12#\n" +
+	"\rsession_epoch\x18\x06 \x01(\x04R\fsessionEpoch\x12#\n" +
+	"\rfollows_floor\x18\a \x01(\bR\ffollowsFloor\x12+\n" +
+	"\x11confirmed_version\x18\b \x01(\x04R\x10confirmedVersion\"/\n" +
 	"\x11FindCallerRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\"\x82\x01\n" +
 	"\x12FindCallerResponse\x12\x14\n" +
@@ -1273,33 +1382,35 @@ var file_internal_controller_peerapi_peer_proto_goTypes = []any{
 	(*protocol.Health)(nil),          // 20: holdfast.protocol.v1.Health
 }
 var file_internal_controller_peerapi_peer_proto_depIdxs = []int32{
-	16, // 0: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
-	17, // 1: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
-	2,  // 2: holdfast.peerapi.v1.Report.expiring_certificates:type_name -> holdfast.peerapi.v1.PresentedCertificate
-	5,  // 3: holdfast.peerapi.v1.ListSwitchStatesResponse.states:type_name -> holdfast.peerapi.v1.SwitchState
-	15, // 4: holdfast.peerapi.v1.SwitchState.condition:type_name -> holdfast.peerapi.v1.SwitchCondition
-	15, // 5: holdfast.peerapi.v1.WaitForSwitchesResponse.conditions:type_name -> holdfast.peerapi.v1.SwitchCondition
-	18, // 6: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	19, // 7: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
-	14, // 8: holdfast.peerapi.v1.ListWitnessesResponse.reports:type_name -> holdfast.peerapi.v1.AgentVersionReport
-	20, // 9: holdfast.peerapi.v1.SwitchCondition.health:type_name -> holdfast.protocol.v1.Health
-	0,  // 10: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
-	6,  // 11: holdfast.peerapi.v1.PeerService.FindCaller:input_type -> holdfast.peerapi.v1.FindCallerRequest
-	8,  // 12: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
-	3,  // 13: holdfast.peerapi.v1.PeerService.ListSwitchStates:input_type -> holdfast.peerapi.v1.ListSwitchStatesRequest
-	10, // 14: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
-	12, // 15: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
-	1,  // 16: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
-	7,  // 17: holdfast.peerapi.v1.PeerService.FindCaller:output_type -> holdfast.peerapi.v1.FindCallerResponse
-	9,  // 18: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
-	4,  // 19: holdfast.peerapi.v1.PeerService.ListSwitchStates:output_type -> holdfast.peerapi.v1.ListSwitchStatesResponse
-	11, // 20: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
-	13, // 21: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	3,  // 0: holdfast.peerapi.v1.GetReportRequest.switch_states:type_name -> holdfast.peerapi.v1.ListSwitchStatesRequest
+	16, // 1: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
+	17, // 2: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
+	2,  // 3: holdfast.peerapi.v1.Report.expiring_certificates:type_name -> holdfast.peerapi.v1.PresentedCertificate
+	4,  // 4: holdfast.peerapi.v1.Report.switch_states:type_name -> holdfast.peerapi.v1.ListSwitchStatesResponse
+	5,  // 5: holdfast.peerapi.v1.ListSwitchStatesResponse.states:type_name -> holdfast.peerapi.v1.SwitchState
+	15, // 6: holdfast.peerapi.v1.SwitchState.condition:type_name -> holdfast.peerapi.v1.SwitchCondition
+	15, // 7: holdfast.peerapi.v1.WaitForSwitchesResponse.conditions:type_name -> holdfast.peerapi.v1.SwitchCondition
+	18, // 8: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	19, // 9: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
+	14, // 10: holdfast.peerapi.v1.ListWitnessesResponse.reports:type_name -> holdfast.peerapi.v1.AgentVersionReport
+	20, // 11: holdfast.peerapi.v1.SwitchCondition.health:type_name -> holdfast.protocol.v1.Health
+	0,  // 12: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
+	6,  // 13: holdfast.peerapi.v1.PeerService.FindCaller:input_type -> holdfast.peerapi.v1.FindCallerRequest
+	8,  // 14: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
+	3,  // 15: holdfast.peerapi.v1.PeerService.ListSwitchStates:input_type -> holdfast.peerapi.v1.ListSwitchStatesRequest
+	10, // 16: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
+	12, // 17: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
+	1,  // 18: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
+	7,  // 19: holdfast.peerapi.v1.PeerService.FindCaller:output_type -> holdfast.peerapi.v1.FindCallerResponse
+	9,  // 20: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
+	4,  // 21: holdfast.peerapi.v1.PeerService.ListSwitchStates:output_type -> holdfast.peerapi.v1.ListSwitchStatesResponse
+	11, // 22: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
+	13, // 23: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_peerapi_peer_proto_init() }

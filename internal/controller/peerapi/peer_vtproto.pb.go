@@ -30,6 +30,7 @@ func (m *GetReportRequest) CloneVT() *GetReportRequest {
 	r.IncludeAgents = m.IncludeAgents
 	r.StoppingProcessStart = m.StoppingProcessStart
 	r.RelayTo = m.RelayTo
+	r.SwitchStates = m.SwitchStates.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -48,6 +49,7 @@ func (m *Report) CloneVT() *Report {
 	r := new(Report)
 	r.SwitchWrites = m.SwitchWrites
 	r.TransactionCount = m.TransactionCount
+	r.SwitchStates = m.SwitchStates.CloneVT()
 	if rhs := m.Status; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.LocalStatus }); ok {
 			r.Status = vtpb.CloneVT()
@@ -134,11 +136,18 @@ func (m *ListSwitchStatesRequest) CloneVT() *ListSwitchStatesRequest {
 	r.ProcessId = m.ProcessId
 	r.Sequence = m.Sequence
 	r.AwaitedVersion = m.AwaitedVersion
+	r.AcceptsFloor = m.AcceptsFloor
+	r.WaitsForChange = m.WaitsForChange
 	r.RelayTo = m.RelayTo
 	if rhs := m.AwaitedHypervisors; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AwaitedHypervisors = tmpContainer
+	}
+	if rhs := m.ListedHypervisors; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ListedHypervisors = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -158,6 +167,9 @@ func (m *ListSwitchStatesResponse) CloneVT() *ListSwitchStatesResponse {
 	r := new(ListSwitchStatesResponse)
 	r.ProcessId = m.ProcessId
 	r.Sequence = m.Sequence
+	r.FloorVersion = m.FloorVersion
+	r.ClusterId = m.ClusterId
+	r.Origin = m.Origin
 	r.IsRelayed = m.IsRelayed
 	if rhs := m.States; rhs != nil {
 		tmpContainer := make([]*SwitchState, len(rhs))
@@ -187,6 +199,9 @@ func (m *SwitchState) CloneVT() *SwitchState {
 	r.Version = m.Version
 	r.Condition = m.Condition.CloneVT()
 	r.ReportAgeMs = m.ReportAgeMs
+	r.SessionEpoch = m.SessionEpoch
+	r.FollowsFloor = m.FollowsFloor
+	r.ConfirmedVersion = m.ConfirmedVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -452,6 +467,9 @@ func (this *GetReportRequest) EqualVT(that *GetReportRequest) bool {
 	if this.RelayTo != that.RelayTo {
 		return false
 	}
+	if !this.SwitchStates.EqualVT(that.SwitchStates) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -558,6 +576,9 @@ func (this *Report) EqualVT(that *Report) bool {
 			return false
 		}
 	}
+	if !this.SwitchStates.EqualVT(that.SwitchStates) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -614,6 +635,21 @@ func (this *ListSwitchStatesRequest) EqualVT(that *ListSwitchStatesRequest) bool
 	if this.AwaitedVersion != that.AwaitedVersion {
 		return false
 	}
+	if this.AcceptsFloor != that.AcceptsFloor {
+		return false
+	}
+	if len(this.ListedHypervisors) != len(that.ListedHypervisors) {
+		return false
+	}
+	for i, vx := range this.ListedHypervisors {
+		vy := that.ListedHypervisors[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.WaitsForChange != that.WaitsForChange {
+		return false
+	}
 	if this.RelayTo != that.RelayTo {
 		return false
 	}
@@ -656,6 +692,15 @@ func (this *ListSwitchStatesResponse) EqualVT(that *ListSwitchStatesResponse) bo
 			}
 		}
 	}
+	if this.FloorVersion != that.FloorVersion {
+		return false
+	}
+	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.Origin != that.Origin {
+		return false
+	}
 	if this.IsRelayed != that.IsRelayed {
 		return false
 	}
@@ -688,6 +733,15 @@ func (this *SwitchState) EqualVT(that *SwitchState) bool {
 		return false
 	}
 	if this.ReportAgeMs != that.ReportAgeMs {
+		return false
+	}
+	if this.SessionEpoch != that.SessionEpoch {
+		return false
+	}
+	if this.FollowsFloor != that.FollowsFloor {
+		return false
+	}
+	if this.ConfirmedVersion != that.ConfirmedVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1060,6 +1114,18 @@ func (m *GetReportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SwitchStates != nil {
+		size, err := m.SwitchStates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.RelayTo) > 0 {
 		i -= len(m.RelayTo)
 		copy(dAtA[i:], m.RelayTo)
@@ -1118,6 +1184,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SwitchStates != nil {
+		size, err := m.SwitchStates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.Refusals) > 0 {
 		for iNdEx := len(m.Refusals) - 1; iNdEx >= 0; iNdEx-- {
@@ -1334,6 +1412,35 @@ func (m *ListSwitchStatesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.WaitsForChange {
+		i--
+		if m.WaitsForChange {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.ListedHypervisors) > 0 {
+		for iNdEx := len(m.ListedHypervisors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ListedHypervisors[iNdEx])
+			copy(dAtA[i:], m.ListedHypervisors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ListedHypervisors[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.AcceptsFloor {
+		i--
+		if m.AcceptsFloor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AwaitedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedVersion))
 		i--
@@ -1404,6 +1511,24 @@ func (m *ListSwitchStatesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.Origin != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Origin))
+		i--
+		dAtA[i] = 0x31
+	}
+	if len(m.ClusterId) > 0 {
+		i -= len(m.ClusterId)
+		copy(dAtA[i:], m.ClusterId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClusterId)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.FloorVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.States) > 0 {
 		for iNdEx := len(m.States) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.States[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1459,6 +1584,26 @@ func (m *SwitchState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedVersion))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.FollowsFloor {
+		i--
+		if m.FollowsFloor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.SessionEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionEpoch))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.ReportAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportAgeMs))
@@ -2120,6 +2265,10 @@ func (m *GetReportRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SwitchStates != nil {
+		l = m.SwitchStates.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2192,6 +2341,10 @@ func (m *Report) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SwitchStates != nil {
+		l = m.SwitchStates.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2234,6 +2387,18 @@ func (m *ListSwitchStatesRequest) SizeVT() (n int) {
 	if m.AwaitedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AwaitedVersion))
 	}
+	if m.AcceptsFloor {
+		n += 2
+	}
+	if len(m.ListedHypervisors) > 0 {
+		for _, s := range m.ListedHypervisors {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.WaitsForChange {
+		n += 2
+	}
 	l = len(m.RelayTo)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2259,6 +2424,16 @@ func (m *ListSwitchStatesResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FloorVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FloorVersion))
+	}
+	l = len(m.ClusterId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Origin != 0 {
+		n += 9
 	}
 	if m.IsRelayed {
 		n += 3
@@ -2289,6 +2464,15 @@ func (m *SwitchState) SizeVT() (n int) {
 	}
 	if m.ReportAgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportAgeMs))
+	}
+	if m.SessionEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SessionEpoch))
+	}
+	if m.FollowsFloor {
+		n += 2
+	}
+	if m.ConfirmedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2630,6 +2814,42 @@ func (m *GetReportRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RelayTo = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchStates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SwitchStates == nil {
+				m.SwitchStates = &ListSwitchStatesRequest{}
+			}
+			if err := m.SwitchStates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3032,6 +3252,42 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Refusals = append(m.Refusals, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 82:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchStates", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SwitchStates == nil {
+				m.SwitchStates = &ListSwitchStatesResponse{}
+			}
+			if err := m.SwitchStates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3265,6 +3521,78 @@ func (m *ListSwitchStatesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsFloor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsFloor = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedHypervisors", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ListedHypervisors = append(m.ListedHypervisors, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForChange", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForChange = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RelayTo", wireType)
@@ -3411,6 +3739,67 @@ func (m *ListSwitchStatesResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FloorVersion", wireType)
+			}
+			m.FloorVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FloorVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRelayed", wireType)
@@ -3603,6 +3992,64 @@ func (m *SwitchState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionEpoch", wireType)
+			}
+			m.SessionEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsFloor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsFloor = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedVersion", wireType)
+			}
+			m.ConfirmedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -137,9 +137,10 @@ func (p *Clients) RetainMembers(members []consensus.Member) {
 
 // MemberReport is the answer of one member: either Report or Err is set.
 type MemberReport struct {
-	Member consensus.Member
-	Report *peerapi.Report
-	Err    error
+	Member  consensus.Member
+	Request *peerapi.GetReportRequest
+	Report  *peerapi.Report
+	Err     error
 }
 
 // OtherClusterError is the MemberReport.Err of a member that runs in another incarnation.
@@ -157,16 +158,16 @@ func (e *OtherClusterError) Error() string {
 
 // GatherReports asks all members at once, and returns within ReportTimeout.
 func (p *Clients) GatherReports(ctx context.Context, includeAgents bool) []MemberReport {
-	return p.gatherReportsWithin(ctx, includeAgents, ReportTimeout)
+	return p.GatherReportsWith(ctx, ReportTimeout, func(string) *peerapi.GetReportRequest { return &peerapi.GetReportRequest{IncludeAgents: includeAgents} })
 }
 
 // GatherReportsForListing is GatherReports for a listing. A decision needs the reports of suspects too, so it must not use this.
 func (p *Clients) GatherReportsForListing(ctx context.Context) []MemberReport {
-	return p.gatherReportsWithin(ctx, true, SuspectReportTimeout)
+	return p.GatherReportsWith(ctx, SuspectReportTimeout, func(string) *peerapi.GetReportRequest { return &peerapi.GetReportRequest{IncludeAgents: true} })
 }
 
-// gatherReportsWithin waits for a suspected member only until suspectTimeout has passed.
-func (p *Clients) gatherReportsWithin(ctx context.Context, includeAgents bool, suspectTimeout time.Duration) []MemberReport {
+// GatherReportsWith sends each member the result of newRequest for its name. It waits for a suspected member only until suspectTimeout has passed.
+func (p *Clients) GatherReportsWith(ctx context.Context, suspectTimeout time.Duration, newRequest func(name string) *peerapi.GetReportRequest) []MemberReport {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, ReportTimeout)
 	defer cancel()
@@ -174,7 +175,8 @@ func (p *Clients) gatherReportsWithin(ctx context.Context, includeAgents bool, s
 	return CallMembers(status.Members, func(member consensus.Member) MemberReport {
 		ctx, cancel := p.LimitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= suspectTimeout })
 		defer cancel()
-		response, err := p.GetClient(member).GetReport(ctx, connect.NewRequest(&peerapi.GetReportRequest{IncludeAgents: includeAgents}))
+		request := newRequest(member.Name)
+		response, err := p.GetClient(member).GetReport(ctx, connect.NewRequest(request))
 		if err != nil {
 			return MemberReport{Member: member, Err: explainPeerError(ctx, err)}
 		}
@@ -183,7 +185,7 @@ func (p *Clients) gatherReportsWithin(ctx context.Context, includeAgents bool, s
 		if own := response.Msg.GetStatus(); own.IsInOtherCluster(clusterID, status.Origin) {
 			return MemberReport{Member: member, Err: &OtherClusterError{own, clusterID}}
 		}
-		return MemberReport{Member: member, Report: response.Msg}
+		return MemberReport{Member: member, Request: request, Report: response.Msg}
 	})
 }
 

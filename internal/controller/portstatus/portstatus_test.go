@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/switchstate"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
@@ -22,18 +23,22 @@ import (
 )
 
 type fakeMaster struct {
-	*Publisher
+	*switchstate.Publisher
 	sessions map[string]session.Info
 }
 
 func newFakeMaster() *fakeMaster {
 	m := &fakeMaster{sessions: map[string]session.Info{}}
-	m.Publisher = NewPublisher(func() []session.Info { return slices.Collect(maps.Values(m.sessions)) })
+	m.Publisher = switchstate.NewPublisher(func([]string, bool) ([]session.Info, map[string]uint64) {
+		return slices.Collect(maps.Values(m.sessions)), map[string]uint64{"hv": 0}
+	})
 	return m
 }
 
-func pollMaster(tracker *Tracker, now time.Time, name string, master *fakeMaster) []*peerapi.SwitchState {
-	request := tracker.TakeRequests([]string{"a", "b"})[name]
+// pollMaster asks for every new version, as the previous release does.
+func pollMaster(tracker *switchstate.Table, now time.Time, name string, master *fakeMaster) []*peerapi.SwitchState {
+	request := tracker.NewRequest(now, name)
+	request.AcceptsFloor = false
 	response := master.ListChanges(request)
 	tracker.RecordResponse(now, name, request, response)
 	return response.States
@@ -44,7 +49,7 @@ func newHealth(unusableSlot int) *protocol.Health {
 }
 
 func TestStatusSurvivesAFailoverAndOnlyChangesAreSent(t *testing.T) {
-	tracker, first, second, now := new(Tracker), newFakeMaster(), newFakeMaster(), time.Now()
+	tracker, first, second, now := new(switchstate.Table), newFakeMaster(), newFakeMaster(), time.Now()
 	port := Binding{ID: "p", Hypervisor: "hv", Version: 10, Slot: 9}
 	requireState := func(expected string) {
 		t.Helper()
@@ -79,28 +84,28 @@ func TestStatusSurvivesAFailoverAndOnlyChangesAreSent(t *testing.T) {
 	requireState(StateUnknown)
 	pollMaster(tracker, now, "a", first)
 	requireState(StateActive)
-	now = now.Add(reportLifetime)
+	now = now.Add(switchstate.ReportLifetime)
 	pollMaster(tracker, now, "a", newFakeMaster())
 	requireState(StateUnknown)
 }
 
 func TestReportOfASilentAgentExpiresAfterOneLifetime(t *testing.T) {
-	tracker, master, now := new(Tracker), newFakeMaster(), time.Now()
-	for _, age := range []time.Duration{reportLifetime - 50*time.Millisecond, reportLifetime} {
+	tracker, master, now := new(switchstate.Table), newFakeMaster(), time.Now()
+	for _, age := range []time.Duration{switchstate.ReportLifetime - 50*time.Millisecond, switchstate.ReportLifetime} {
 		master.sessions["hv"] = session.Info{Hypervisor: "hv", Epoch: 1, Version: 10, ReportAge: age}
 		pollMaster(tracker, now, "a", master)
 		now = now.Add(50 * time.Millisecond)
-		require.Equal(t, age < reportLifetime, tracker.GetSwitch(now, "hv").Condition != nil, "age %v", age)
+		require.Equal(t, age < switchstate.ReportLifetime, tracker.GetSwitch(now, "hv").Condition != nil, "age %v", age)
 	}
 }
 
 func TestReportOutlastsTheRemovalOfItsMaster(t *testing.T) {
-	tracker, master, now := new(Tracker), newFakeMaster(), time.Now()
+	tracker, master, now := new(switchstate.Table), newFakeMaster(), time.Now()
 	master.sessions["hv"] = session.Info{Hypervisor: "hv", Epoch: 1, Version: 10}
 	pollMaster(tracker, now, "a", master)
-	tracker.TakeRequests([]string{"b"})
+	tracker.ListChanged(now, 0) // It drops the expired masters.
 	require.EqualValues(t, 10, tracker.GetSwitch(now, "hv").Version)
-	require.Zero(t, tracker.GetSwitch(now.Add(reportLifetime), "hv"))
+	require.Zero(t, tracker.GetSwitch(now.Add(switchstate.ReportLifetime), "hv"))
 }
 
 // The table is updated incrementally, so each watcher is compared with a recomputation.
@@ -108,16 +113,19 @@ func TestWatchersEqualARecomputation(t *testing.T) {
 	seenStates, seenTargetStates := map[string]bool{}, map[string]bool{}
 	for seed := range uint64(20) {
 		state, generator, random := intent.NewState(), intenttest.NewGenerator(seed), rand.New(rand.NewPCG(seed, 2))
-		master, source := newFakeMaster(), Source{Feed: watch.NewFeed(watch.DefaultRetainedBytes), Tracker: new(Tracker)}
+		master, source := newFakeMaster(), Source{Feed: watch.NewFeed(watch.DefaultRetainedBytes), Switches: new(switchstate.Table)}
 		// mutex keeps the table's goroutine from state and master.
 		var mutex sync.Mutex
 		source.ShareSnapshot = func() (*intent.Snapshot, func()) { mutex.Lock(); return state.Peek(), mutex.Unlock }
 		source.WaitForRead = func(context.Context) error { return nil }
-		source.RefreshTracker = func() {
+		source.RefreshSwitches = func() {
 			time.Sleep(100 * time.Microsecond)
 			mutex.Lock()
 			defer mutex.Unlock()
-			pollMaster(source.Tracker, time.Now(), "a", master)
+			awaited, _ := source.Switches.StartRound(time.Now())
+			request := source.Switches.NewRequest(time.Now(), "a")
+			request.AwaitedHypervisors = slices.Collect(maps.Keys(awaited))
+			source.Switches.RecordResponse(time.Now(), "a", request, master.ListChanges(request))
 		}
 		table, filter := NewTables(source), []intent.Filter{{}, {Hypervisor: intenttest.ListHypervisors()[0]}}[seed%2]
 		if seed%4 == 3 { // The filter then applies to the table of all ports.
@@ -167,7 +175,7 @@ func TestWatchersEqualARecomputation(t *testing.T) {
 				binding := FindBinding(state.Peek(), port.GetPort().Id)
 				reports := Reports{}
 				for _, hypervisor := range binding.ListHypervisors() {
-					reports[hypervisor] = source.Tracker.GetSwitch(time.Now(), hypervisor)
+					reports[hypervisor] = source.Switches.GetSwitch(time.Now(), hypervisor)
 				}
 				expected[binding.ID] = binding.GetStatus(reports, false).String()
 			}

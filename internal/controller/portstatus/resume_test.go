@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/controller/switchstate"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
@@ -17,7 +18,7 @@ import (
 
 // Each round creates a port after it has read the intent, so the feed is always ahead of the table.
 func TestResumedWatcherReportsOnlyDeletedPortsAsRemoved(t *testing.T) {
-	state, source := intent.NewState(), Source{Feed: watch.NewFeed(watch.DefaultRetainedBytes), Tracker: new(Tracker)}
+	state, source := intent.NewState(), Source{Feed: watch.NewFeed(watch.DefaultRetainedBytes), Switches: new(switchstate.Table)}
 	// mutex keeps the table's goroutine from state.
 	var mutex sync.Mutex
 	applyOperation := func(operation *holdfastv1.Operation) uint64 {
@@ -36,7 +37,7 @@ func TestResumedWatcherReportsOnlyDeletedPortsAsRemoved(t *testing.T) {
 	fromVersion := createPort()
 	applyOperation(intenttest.Delete(intent.KindPort, "p1"))
 	source.ShareSnapshot = func() (*intent.Snapshot, func()) { mutex.Lock(); return state.Peek(), mutex.Unlock }
-	source.WaitForRead, source.RefreshTracker = func(context.Context) error { return nil }, func() { createPort() }
+	source.WaitForRead, source.RefreshSwitches = func(context.Context) error { return nil }, func() { createPort() }
 	watcher, err := NewTables(source).NewWatcher(t.Context(), intent.Filter{}, &fromVersion)
 	require.NoError(t, err)
 	mutex.Lock() // It stops the table.

@@ -1,3 +1,5 @@
+// Package portstatus derives the status of ports from the intent and from the switchstate.Table. Its Tables
+// serve the watchers, and nothing runs unless a caller asks. See journal/watch.md.
 package portstatus
 
 import (
@@ -6,7 +8,7 @@ import (
 	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
+	"github.com/nalora-cloud/holdfast/internal/controller/switchstate"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
@@ -29,12 +31,6 @@ const ReasonDisabled = "the port is disabled"
 
 // ReasonUnmapped explains protocol.Health.UnmappedNetworks.
 const ReasonUnmapped = "the physical_network of the provider network has no usable bridge in the agent's --bridge-mappings"
-
-// Switch is an agent's last report. Condition is nil if there is none.
-type Switch struct {
-	Version   uint64
-	Condition *peerapi.SwitchCondition
-}
 
 // Binding is what the status of a port needs of the intent.
 type Binding struct {
@@ -101,8 +97,8 @@ func newBinding(snapshot *intent.Snapshot, port *intent.Port) Binding {
 	}
 }
 
-// getSwitchVersion returns the version from which a report describes the port in its current slots.
-func (b *Binding) getSwitchVersion() uint64 { return max(b.Version, b.SlotVersion) }
+// GetSwitchVersion returns the version from which a report describes the port in its current slots.
+func (b *Binding) GetSwitchVersion() uint64 { return max(b.Version, b.SlotVersion) }
 
 // ListHypervisors returns those whose reports the status depends on. The first is "" for an unbound port.
 func (b *Binding) ListHypervisors() []string {
@@ -113,7 +109,7 @@ func (b *Binding) ListHypervisors() []string {
 }
 
 // Reports has the reports of hypervisors.
-type Reports map[string]Switch
+type Reports map[string]switchstate.Switch
 
 // GetStatus returns the status of the port. With isSuperseded (see Source.FindSuperseded) it is active nowhere.
 func (b *Binding) GetStatus(reports Reports, isSuperseded bool) *holdfastv1.PortStatus {
@@ -139,7 +135,7 @@ func (b *Binding) computeOutcomes(reports Reports) (computed outcomes) {
 	return computed
 }
 
-func (b *Binding) computeState(hypervisor string, slot uint16, report Switch) (state, reason string) {
+func (b *Binding) computeState(hypervisor string, slot uint16, report switchstate.Switch) (state, reason string) {
 	condition := report.Condition
 	switch blocking := FindBlockingProblem(condition.GetHealth(), b.NeedsTunnel); {
 	case b.Version == 0:
@@ -156,7 +152,7 @@ func (b *Binding) computeState(hypervisor string, slot uint16, report Switch) (s
 		return StateDown, blocking.Message
 	case condition.SwitchError != "":
 		return StateUnknown, "the agent cannot write its table: " + condition.SwitchError
-	case report.Version < b.getSwitchVersion(), HasSlot(condition.Health.GetInactiveSlots(), slot):
+	case report.Version < b.GetSwitchVersion(), HasSlot(condition.Health.GetInactiveSlots(), slot):
 		return StatePending, ReasonPending
 	case b.IsDisabled:
 		return StateDown, ReasonDisabled

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/controller/switchstate"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
@@ -22,10 +23,10 @@ const (
 // Source connects Tables to a controller.
 type Source struct {
 	Feed          *watch.Feed
-	Tracker       *Tracker
+	Switches      *switchstate.Table
 	ShareSnapshot func() (snapshot *intent.Snapshot, release func())
-	// RefreshTracker returns once the masters have answered requests that were taken after its call. It paces the rounds.
-	RefreshTracker func()
+	// RefreshSwitches returns after a round of Switches that has started after its call. It paces the rounds of the tables.
+	RefreshSwitches func()
 	// WaitForRead returns once Feed has every transaction that was committed before its call.
 	WaitForRead func(context.Context) error
 	// ReserveMemory, unless it is nil, precedes the allocation of a watcher's first batch. It must not block.
@@ -69,7 +70,7 @@ type event struct {
 
 // host has the ports of one hypervisor, or the unbound ones.
 type host struct {
-	report Switch
+	report switchstate.Switch
 	ports  map[string]*record
 	// pendingVersion is the highest version of a pending port, or 0.
 	pendingVersion uint64
@@ -91,6 +92,10 @@ type table struct {
 	isSuperseded map[string]bool
 	hosts        map[string]*host
 	hostsByPort  map[string]*host
+	// pendingHosts has those with a pendingVersion.
+	pendingHosts map[string]*host
+	// switchPosition is that of switchstate.Table.ListChanged.
+	switchPosition int
 	// migratingIDs are the ports with a migration target. They are few, so each round computes their status again.
 	migratingIDs map[string]bool
 	// events are the latest ones, and droppedEventCount precede them.
@@ -112,16 +117,16 @@ func (t *table) addWatcher() bool {
 func (t *table) run() {
 	for !t.isStopped.Load() {
 		version, changed := t.readChangedPorts()
-		t.source.RefreshTracker()
-		reports := t.readReports(changed)
+		t.source.RefreshSwitches()
+		reports, switchPosition := t.readReports(changed)
 		isSuperseded, err := t.source.FindSuperseded(context.Background(), t.scope, version)
 		t.mutex.Lock()
 		if err == nil { // Otherwise the next round reads the same ports again.
-			t.isSuperseded = isSuperseded
+			t.isSuperseded, t.switchPosition = isSuperseded, switchPosition
 			t.applyRound(version, changed, reports)
 		}
 		if t.watcherCount == 0 && time.Since(t.lastUse) > idleTimeout {
-			t.hosts, t.hostsByPort, t.migratingIDs, t.events = nil, nil, nil, nil
+			t.hosts, t.hostsByPort, t.pendingHosts, t.migratingIDs, t.events = nil, nil, nil, nil, nil
 			t.isStopped.Store(true)
 		}
 		t.mutex.Unlock()
@@ -150,19 +155,17 @@ func (t *table) readChangedPorts() (version uint64, changed map[string]*record) 
 			if current := newRecord(snapshot, port); scopeTerms.Matches(current.terms) {
 				changed[id] = current
 				for _, hypervisor := range current.ListHypervisors() {
-					t.source.Tracker.Await(hypervisor, current.getSwitchVersion())
+					t.source.Switches.Await(hypervisor, current.GetSwitchVersion())
 				}
 			}
 		}
 	}
-	for hypervisor, h := range t.hosts {
-		if h.pendingVersion != 0 {
-			t.source.Tracker.Await(hypervisor, h.pendingVersion)
-		}
+	for hypervisor, h := range t.pendingHosts {
+		t.source.Switches.Await(hypervisor, h.pendingVersion)
 	}
 	for id := range t.migratingIDs {
 		if port := t.getPort(id); port.target.state == StatePending {
-			t.source.Tracker.Await(port.Target, port.getSwitchVersion())
+			t.source.Switches.Await(port.Target, port.GetSwitchVersion())
 		}
 	}
 	return snapshot.GetVersion(), changed
@@ -170,36 +173,53 @@ func (t *table) readChangedPorts() (version uint64, changed map[string]*record) 
 
 func (t *table) getPort(id string) *record { return t.hostsByPort[id].ports[id] }
 
-// readReports returns the report of each hypervisor that has a port in the table or in changed.
-func (t *table) readReports(changed map[string]*record) Reports {
-	now, reports := time.Now(), make(Reports, len(t.hosts))
-	for hypervisor := range t.hosts {
-		reports[hypervisor] = Switch{}
+// readReports returns the reports that have changed, and those of the ports that are changed, pending or migrating.
+func (t *table) readReports(changed map[string]*record) (reports Reports, switchPosition int) {
+	now := time.Now()
+	hypervisors, switchPosition, isComplete := t.source.Switches.ListChanged(now, t.switchPosition)
+	if !isComplete {
+		hypervisors = slices.Collect(maps.Keys(t.hosts))
+	}
+	reports = Reports{}
+	readReport := func(hypervisor string) {
+		if _, isRead := reports[hypervisor]; !isRead {
+			reports[hypervisor] = t.source.Switches.GetSwitch(now, hypervisor)
+		}
+	}
+	for _, hypervisor := range hypervisors {
+		if t.hosts[hypervisor] != nil {
+			readReport(hypervisor)
+		}
+	}
+	for hypervisor := range t.pendingHosts {
+		readReport(hypervisor)
 	}
 	for _, port := range changed {
-		reports[port.Hypervisor], reports[port.Target] = Switch{}, Switch{}
+		readReport(port.Hypervisor)
+		readReport(port.Target)
 	}
 	for id := range t.migratingIDs {
-		reports[t.getPort(id).Target] = Switch{}
+		readReport(t.getPort(id).Hypervisor)
+		readReport(t.getPort(id).Target)
 	}
-	for hypervisor := range reports {
-		reports[hypervisor] = t.source.Tracker.GetSwitch(now, hypervisor)
-	}
-	return reports
+	return reports, switchPosition
 }
 
 func (t *table) applyRound(version uint64, changed map[string]*record, reports Reports) {
 	isFirstRound := t.hosts == nil
 	if isFirstRound {
 		t.hosts, t.hostsByPort, t.migratingIDs = map[string]*host{}, make(map[string]*host, len(changed)), map[string]bool{}
+		t.pendingHosts = map[string]*host{}
 	}
-	for hypervisor, h := range t.hosts {
+	for hypervisor, report := range reports {
+		h := t.hosts[hypervisor]
+		if h == nil {
+			continue
+		}
 		previous := h.report
-		h.report = reports[hypervisor]
-		if len(h.ports) == 0 {
-			delete(t.hosts, hypervisor)
-		} else if h.report.Condition != previous.Condition || h.report.Version < previous.Version || h.pendingVersion != 0 && h.report != previous {
+		if h.report = report; h.report.Condition != previous.Condition || h.report.Version < previous.Version || h.pendingVersion != 0 && h.report != previous {
 			h.pendingVersion = 0
+			delete(t.pendingHosts, hypervisor)
 			for id, port := range h.ports {
 				if changed[id] == nil {
 					t.putPort(h, port, *port, reports)
@@ -233,6 +253,10 @@ func (t *table) replacePort(id string, port *record, reports Reports) {
 		delete(h.ports, id)
 		delete(t.hostsByPort, id)
 		delete(t.migratingIDs, id)
+		if len(h.ports) == 0 {
+			delete(t.hosts, previous.Hypervisor)
+			delete(t.pendingHosts, previous.Hypervisor)
+		}
 	}
 	if port.terms == nil {
 		if previous != nil {
@@ -263,7 +287,7 @@ func (t *table) putPort(h *host, previous *record, port record, reports Reports)
 		port.demoteActive(confirmed)
 	}
 	if port.own.state == StatePending {
-		h.pendingVersion = max(h.pendingVersion, port.getSwitchVersion())
+		h.pendingVersion, t.pendingHosts[port.Hypervisor] = max(h.pendingVersion, port.GetSwitchVersion()), h
 	}
 	added := event{id: port.ID}
 	if previous != nil {

@@ -30,6 +30,7 @@ func NewTables(source Source) *Tables { return &Tables{source: source, byScope: 
 // with fromVersion, those that are not active, migrate or have changed since. The error is that of ctx or of Source.ReserveMemory, or a *watch.CompactedError.
 func (t *Tables) NewWatcher(ctx context.Context, filter intent.Filter, fromVersion *uint64) (*Watcher, error) {
 	filter.Kind = intent.KindPort
+	t.source.Switches.AwaitAllMasters()
 	w := &Watcher{table: t.acquireTable(scope{filter.ID, filter.Hypervisor}), filter: filter.GetTerms()}
 	if err := w.readFirstBatch(ctx, filter, fromVersion); err != nil {
 		w.Close()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/controller/switchstate"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
@@ -37,8 +38,8 @@ func TestFirstBatchIsAllocatedOnlyAfterItsReservation(t *testing.T) {
 	feed.Reset(snapshot)
 	refusal, reservedBytes := errors.New("overloaded"), 0
 	tables := NewTables(Source{
-		Feed: feed, Tracker: new(Tracker), ShareSnapshot: func() (*intent.Snapshot, func()) { return snapshot, func() {} },
-		WaitForRead: func(context.Context) error { return nil }, RefreshTracker: func() { time.Sleep(time.Millisecond) },
+		Feed: feed, Switches: new(switchstate.Table), ShareSnapshot: func() (*intent.Snapshot, func()) { return snapshot, func() {} },
+		WaitForRead: func(context.Context) error { return nil }, RefreshSwitches: func() { time.Sleep(time.Millisecond) },
 		ReserveMemory: func(_ context.Context, byteCount int) error {
 			reservedBytes = byteCount
 			return refusal

@@ -222,6 +222,7 @@ func (m *Machine) executeCommand(entry consensus.Entry, prepared *intent.Prepare
 		if prepared.BeginsIncarnation() {
 			m.incarnationVersion.Store(entry.Index)
 			m.Removals.BeginIncarnation(entry.Index)
+			m.Switches.ForgetConfirmed()
 		}
 		m.publishSettings()
 	}

@@ -15,9 +15,17 @@ import (
 // checkpointTrailer follows the intent in a checkpoint, with what one controller knows about the switches and the audit logs.
 // No command depends on it, so it may differ between replicas. Earlier releases do not read it.
 type checkpointTrailer struct {
-	Deletions          view.DeletionHistory
+	Deletions          storedDeletions
 	IncarnationVersion uint64
 	AuditRecords       map[string][]*audittrail.Record
+}
+
+// storedDeletions is a view.DeletionHistory, and a version that each hypervisor's switch is known to have reached.
+type storedDeletions struct {
+	Horizon           uint64
+	Keys              []view.ResourceKey
+	Versions          []uint64
+	ConfirmedVersions map[string]uint64
 }
 
 // checkpointPayload is the content of a checkpoint.
@@ -39,8 +47,9 @@ func (p *checkpointPayload) WriteTo(destination io.Writer) (int64, error) {
 	return intentBytes + trailerBytes, err
 }
 
-func (m *Machine) newTrailer() checkpointTrailer {
-	return checkpointTrailer{m.Removals.ExportDeletions(), m.GetIncarnationVersion(), m.AuditTrail.Export()}
+func (m *Machine) newTrailer(isIncrement bool) checkpointTrailer {
+	history := m.Removals.ExportDeletions()
+	return checkpointTrailer{storedDeletions{history.Horizon, history.Keys, history.Versions, m.Switches.ExportConfirmed(isIncrement)}, m.GetIncarnationVersion(), m.AuditTrail.Export()}
 }
 
 // readTrailer reads what follows state, and advances it by increments. A founding checkpoint, a restored backup and a checkpoint
@@ -67,5 +76,11 @@ func (m *Machine) GetIncarnationVersion() uint64 { return m.incarnationVersion.L
 // NeedsCheckpoint reports whether a restart from the last checkpoint would make first creations await a switch again.
 func (m *Machine) NeedsCheckpoint() bool {
 	saved, _ := m.savedVersions.Load().(map[string]uint64)
-	return m.Removals.HasConfirmedHorizon(saved)
+	horizon := m.Removals.ExportDeletions().Horizon
+	for hypervisor, version := range m.Switches.ExportConfirmed(false) {
+		if saved[hypervisor] < horizon && version >= horizon {
+			return true
+		}
+	}
+	return false
 }

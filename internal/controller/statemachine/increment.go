@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
+	"maps"
 	"sort"
 
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -29,7 +30,7 @@ func (m *Machine) TakeIncrement() io.WriterTo {
 	if writes == nil {
 		return nil
 	}
-	payload := &incrementPayload{trailer: m.newTrailer(), writes: writes}
+	payload := &incrementPayload{trailer: m.newTrailer(true), writes: writes}
 	all := &payload.trailer.Deletions
 	first := countUpTo(all.Versions, previousVersion)
 	payload.deletions.Keys, payload.deletions.Versions = all.Keys[first:], all.Versions[first:]
@@ -87,6 +88,10 @@ func advanceTrailer(first checkpointTrailer, increments []storedIncrement) (last
 	}
 	if err := gob.NewDecoder(bytes.NewReader(increments[len(increments)-1].trailer)).Decode(&last); err != nil {
 		return last, fmt.Errorf("read the trailer of an increment: %w", err)
+	}
+	if last.IncarnationVersion == first.IncarnationVersion && first.Deletions.ConfirmedVersions != nil {
+		maps.Copy(first.Deletions.ConfirmedVersions, last.Deletions.ConfirmedVersions)
+		last.Deletions.ConfirmedVersions = first.Deletions.ConfirmedVersions
 	}
 	droppedCount := countUpTo(versions, last.Deletions.Horizon)
 	last.Deletions.Keys, last.Deletions.Versions = keys[droppedCount:], versions[droppedCount:]

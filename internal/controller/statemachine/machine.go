@@ -12,6 +12,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/controller/audittrail"
+	"github.com/nalora-cloud/holdfast/internal/controller/switchstate"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
@@ -31,7 +32,7 @@ type Machine struct {
 	// These sum the durations of the calls of Apply, and their squares.
 	batchMicroseconds, squaredBatchMicroseconds atomic.Int64
 	incarnationVersion                          atomic.Uint64
-	// savedVersions has the view.DeletionHistory.ConfirmedVersions of the last checkpoint.
+	// savedVersions has the storedDeletions.ConfirmedVersions of the last checkpoint.
 	savedVersions atomic.Value
 	// raisedAt is when this replica first had its feature version. It is stored before settings.
 	raisedAt atomic.Pointer[time.Time]
@@ -41,6 +42,8 @@ type Machine struct {
 	uploadCount atomic.Int32
 	// Removals tells a wait which switches held a resource before it moved or was deleted.
 	Removals view.RemovalLog
+	// Switches is not replicated. A checkpoint has its confirmed versions.
+	Switches switchstate.Table
 	// AuditTrail has the record of each entry when Apply returns.
 	AuditTrail audittrail.Trail
 	// Feed has been given every version that a reader of state can see.
@@ -141,7 +144,7 @@ func (m *Machine) publishState() {
 // Checkpoint is ShareSnapshot, with a checkpointTrailer.
 func (m *Machine) Checkpoint() (payload io.WriterTo, release func()) {
 	snapshot, release := m.ShareSnapshot()
-	trailer := m.newTrailer()
+	trailer := m.newTrailer(false)
 	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
 	return &checkpointPayload{snapshot, trailer}, release
 }
@@ -178,7 +181,10 @@ func (m *Machine) RestoreIncrements(index uint64, reader io.Reader, payloads [][
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state, m.incrementVersion = state, index
-	m.Removals.ImportDeletions(trailer.Deletions)
+	m.Removals.ImportDeletions(view.DeletionHistory{Horizon: trailer.Deletions.Horizon, Keys: trailer.Deletions.Keys, Versions: trailer.Deletions.Versions})
+	for hypervisor, version := range trailer.Deletions.ConfirmedVersions {
+		m.Switches.ConfirmVersion(version, hypervisor)
+	}
 	m.AuditTrail.Import(trailer.AuditRecords)
 	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
 	m.incarnationVersion.Store(trailer.IncarnationVersion)

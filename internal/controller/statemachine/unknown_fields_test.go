@@ -42,9 +42,15 @@ func encodeCommand(t testing.TB, command *intent.Command) []byte {
 }
 
 func TestUnknownFieldAtAnyDepthIsFoundByBothProposerAndReplica(t *testing.T) {
-	unknownFields := [][]byte{
-		protowire.AppendString(protowire.AppendTag(nil, 13, protowire.BytesType), "short"),
-		protowire.AppendVarint(protowire.AppendTag(nil, 1000, protowire.VarintType), 1),
+	listUnknownFields := func(message protoreflect.Message) [][]byte {
+		lowestUnknown := protowire.Number(13)
+		for message.Descriptor().Fields().ByNumber(lowestUnknown) != nil {
+			lowestUnknown++
+		}
+		return [][]byte{
+			protowire.AppendString(protowire.AppendTag(nil, lowestUnknown, protowire.BytesType), "short"),
+			protowire.AppendVarint(protowire.AppendTag(nil, 1000, protowire.VarintType), 1),
+		}
 	}
 	visited := map[protoreflect.Name]bool{}
 	for _, command := range generateCommands(200) {
@@ -59,7 +65,7 @@ func TestUnknownFieldAtAnyDepthIsFoundByBothProposerAndReplica(t *testing.T) {
 		}))
 		for position, message := range messages {
 			visited[message.Descriptor().Name()] = true
-			message.SetUnknown(unknownFields[position%len(unknownFields)])
+			message.SetUnknown(listUnknownFields(message)[position%2])
 			_, err := decodeCommand(encodeCommand(t, command))
 			require.ErrorIs(t, err, intent.ErrUnsupported, message.Descriptor().Name())
 			if request := command.GetTransaction(); request != nil && position > 0 {
