@@ -27,7 +27,7 @@ func (r *run) prepareAgents(ctx context.Context) (err error) {
 	if r.Replay == nil {
 		// Both factors are below every profile's measured ones, so the fleets' peak memory is unaffected.
 		const minBytesPerFlow, maxFlowCount = 80, 30_000
-		settings.ResidentBytesPerAgent = minBytesPerFlow * min(r.Profile.Ports/3, maxFlowCount)
+		settings.ResidentBytesPerAgent = minBytesPerFlow * (min(r.Profile.Ports/3, maxFlowCount) + 3*r.Profile.Region.LargePortCounts[0])
 	}
 	if r.Scenario.PartitionsAllAgents && r.Local.Underlay == nil {
 		settings.Partitionable = r.hypervisors

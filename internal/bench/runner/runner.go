@@ -147,7 +147,7 @@ func (r *run) gatherEvidence(ctx context.Context) (err error) {
 	}
 	r.monitor = monitor.Start(r.topology, r.httpClient, pollInterval)
 	defer r.monitor.Close()
-	if err := r.waitForProcesses(ctx); err != nil {
+	if err := r.waitForControllers(ctx); err != nil {
 		return err
 	}
 	defer r.loadClients.Close()
@@ -156,7 +156,7 @@ func (r *run) gatherEvidence(ctx context.Context) (err error) {
 	}
 
 	for _, runPhase := range []func(context.Context) error{
-		r.waitForZones, r.assignWeights, r.importIntent, r.moveLeaderToFirstZone, r.limitLinks, r.prepareAgents, r.driveLoad, r.collectEvidence,
+		r.waitForZones, r.assignWeights, r.importIntent, r.waitForFleets, r.moveLeaderToFirstZone, r.limitLinks, r.prepareAgents, r.driveLoad, r.collectEvidence,
 	} {
 		if err := runPhase(ctx); err != nil {
 			return err

@@ -37,13 +37,20 @@ func waitUntil(ctx context.Context, timeout time.Duration, goal string, check fu
 	return nil
 }
 
-func (r *run) waitForProcesses(ctx context.Context) error {
-	return waitUntil(ctx, setupTimeout, "the controllers and fleets", func(ctx context.Context) error {
+func (r *run) waitForControllers(ctx context.Context) error {
+	return waitUntil(ctx, setupTimeout, "the controllers", func(context.Context) error {
 		for index, sample := range r.monitor.GetSamples() {
 			if !sample.Status.GetReady() {
 				return fmt.Errorf("%s is not ready", r.topology.Controllers[index].Name)
 			}
 		}
+		return nil
+	})
+}
+
+// waitForFleets follows the import, so that the many machines of the fleets can start during it.
+func (r *run) waitForFleets(ctx context.Context) error {
+	return waitUntil(ctx, setupTimeout, "the fleets", func(ctx context.Context) error {
 		_, err := r.fleets.GetProgress(ctx)
 		return err
 	})
