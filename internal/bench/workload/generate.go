@@ -24,7 +24,7 @@ type Options struct {
 	BulkLoad BulkLoad
 	// BulkPortCount defaults to 10,000 for BulkChurn and to 20,000 for BulkLaunch, and BulkRate to 1,000 changes per second.
 	BulkPortCount, BulkRate int
-	// Services gives some tenants the fields of feature version 3. It changes no draw.
+	// Services gives some tenants the fields of feature version 3, and in a Region those of version 5. It changes no draw.
 	Services bool
 	// ZoneLoss, unless empty, is the time in which the hypervisors of IsInLostZone get no port, and lose 40% of theirs.
 	ZoneLoss Period
@@ -62,6 +62,7 @@ type generator struct {
 	totalWeight       float64
 	position          float64
 	lastSerial        uint32
+	gatewayCount      int
 }
 
 // Generate returns the initial intent and Rate × Duration evenly spaced changes, and those that a Region or a ZoneLoss adds.
@@ -80,6 +81,9 @@ func Generate(options Options) *Workload {
 	}
 	for index := range g.tenants {
 		g.tenants[index].hasServices = options.Services && index%serviceTenantInterval == serviceTenantInterval-1
+		if options.Services && options.Profile.IsRegion() {
+			g.addVersion5Fields(&g.tenants[index])
+		}
 		result.Initial = g.tenants[index].appendInitial(result.Initial)
 		result.Initial = g.tenants[index].appendServices(result.Initial, index, g.hypervisorCount)
 	}
@@ -91,7 +95,7 @@ func Generate(options Options) *Workload {
 	if region := options.Profile.Region; options.Profile.IsRegion() {
 		burstRate := max(rate, region.BurstRate-region.LargeRate)
 		streams[0].getOffset = func(number int) time.Duration { return computeBurstOffset(number, rate, burstRate) }
-		streams = append(streams, g.addRegion(result, region))
+		streams = append(streams, g.addRegion(result, options))
 	}
 	if g.zoneLoss = options.ZoneLoss; g.zoneLoss != (Period{}) {
 		streams = append(streams, g.addEvacuation(result))

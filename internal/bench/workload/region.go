@@ -7,6 +7,7 @@ import (
 	"time"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
 // Region is what the profile region adds to its small tenants.
@@ -45,12 +46,16 @@ const RegionLeadIn = 40 * time.Second
 func (p Profile) IsRegion() bool { return p.Region != Region{} }
 
 // addRegion adds the large tenants to result, and returns the stream of their changes.
-func (g *generator) addRegion(result *Workload, region Region) stream {
+func (g *generator) addRegion(result *Workload, options Options) stream {
+	region := options.Profile.Region
 	var churns []func(int) (*holdfastv1.Operation, int)
 	var cumulativeSizes []float64
 	totalSize := 0
 	for rank, size := range region.LargePortCounts {
 		owner := new(g.newTenant(largeTenantPrefix+strconv.Itoa(rank), size, largeTenantNetworkCount))
+		if options.Services {
+			g.addVersion5Fields(owner)
+		}
 		result.Initial = owner.appendInitial(result.Initial)
 		g.largeTenants, churns = append(g.largeTenants, owner), append(churns, g.newChurn(owner, size, max(1, size/500)))
 		totalSize += size
@@ -82,6 +87,19 @@ func (g *generator) addRegion(result *Workload, region Region) stream {
 			return operation, g.largeTenants[rank].formatID("port", portIndex)
 		},
 	}
+}
+
+// addVersion5Fields gives a tenant's router a gateway, with one candidate in each zone.
+func (g *generator) addVersion5Fields(owner *tenant) {
+	const firstGatewayIP = 198<<24 | 19<<16 // The floating IPs have the lower half of the provider network.
+	if owner.networkCount == 1 {
+		return
+	}
+	owner.gateway = &holdfastv1.Gateway{Network: "public", Ips: []string{entry.IP(firstGatewayIP + g.gatewayCount).String()}}
+	for offset := range ZoneCount {
+		owner.gateway.Hypervisors = append(owner.gateway.Hypervisors, FormatHypervisor(g.gatewayCount%(g.hypervisorCount-ZoneCount+1)+offset))
+	}
+	g.gatewayCount++
 }
 
 func (g *generator) listHypervisorsWithoutPorts(owner *tenant) []int32 {

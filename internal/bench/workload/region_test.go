@@ -49,6 +49,9 @@ func TestRegionWithZoneLoss(t *testing.T) {
 		return ownership.Apply(operations)
 	}
 	apply(generated.Initial)
+	for resource := range state.Peek().ScanResources(intent.KindRouter) {
+		require.Len(t, state.Peek().Export(resource).GetRouter().GetGateway().GetHypervisors(), ZoneCount)
+	}
 	var hostsOfLargest map[string]bool
 	changeCounts, largeCounts := map[int]int{}, map[string]int{}
 	lostPortCount, movedCount := 0, 0

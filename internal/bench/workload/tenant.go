@@ -14,6 +14,8 @@ type tenant struct {
 	networkCount int
 	hot          bool
 	hasServices  bool
+	// gateway is that of the router, or nil.
+	gateway *holdfastv1.Gateway
 	// ports has one more element than the tenant's nominal size. An index fixes
 	// a port's network and IP and is its ordering key, so changes to different
 	// indexes commute.
@@ -131,7 +133,7 @@ func (t *tenant) newPortPut(index int) *holdfastv1.Operation {
 // newRouterPut returns the router, with one static route that depends on routeChangeCount.
 func (t *tenant) newRouterPut() *holdfastv1.Operation {
 	const routerMACPrefix = 0x0201 << 32
-	router := &holdfastv1.Router{Id: t.id + "-router", Tenant: t.id, Routes: []*holdfastv1.Route{{
+	router := &holdfastv1.Router{Id: t.id + "-router", Tenant: t.id, Gateway: t.gateway, Routes: []*holdfastv1.Route{{
 		Destination: "192.168." + strconv.Itoa(t.routeChangeCount/2%256) + ".0/24",
 		NextHop:     t.formatPortIP(t.routeChangeCount % len(t.ports)),
 	}}}
