@@ -143,5 +143,5 @@ func TestTransactionsHaveOnlyGatedFields(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, 97, fieldCount)
+	require.Equal(t, 114, fieldCount)
 }

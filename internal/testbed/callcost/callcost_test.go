@@ -2,16 +2,24 @@
 package callcost
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	api "github.com/nalora-cloud/holdfast/api/holdfast/v1/holdfastv1connect"
@@ -31,6 +39,9 @@ const (
 	// agentsPerFleet keeps a fleet within 20,000 file descriptors.
 	agentsPerFleet  = 4000
 	portsPerNetwork = 20
+	// measuredPattern matches the API's calls, those between controllers, and what runs each second.
+	measuredPattern = `internal/controller\.|internal/controller/(peers|portstatus|switchstate)\.|net/http\.`
+	ignoredPattern  = `session\.\(\*Server\)\.Serve|session\.\(\*connection\)\.(serve|run|read|handle)|internal/consensus\.\(\*applier\)|runtime/pprof`
 )
 
 func listOperations() (operations []*holdfastv1.Operation) {
@@ -83,23 +94,34 @@ func startCluster(b *testing.B) (c *cluster.Cluster, version uint64) {
 	return c, version
 }
 
-// measureCores returns the cores that the called controller and the masters use while run runs.
-func measureCores(b *testing.B, c *cluster.Cluster, run func(context.Context)) (called, masters float64) {
-	readSeconds := func(controllers []*cluster.Controller) (seconds float64) {
-		for _, controller := range controllers {
-			used, err := controller.GetProcess().GetCPUTime()
-			require.NoError(b, err)
-			seconds += used.Seconds()
-		}
-		return seconds
+// measureSeconds returns the CPU time of measuredPattern, on the called controller and on all masters, while
+// run runs. It takes that from profiles, because the agents' heartbeats cost far more, and vary by more than the calls cost.
+func measureSeconds(b *testing.B, c *cluster.Cluster, run func(context.Context)) (called, masters float64) {
+	controllers, directory := append(c.Controllers[:1:1], c.Controllers[3:]...), b.TempDir()
+	var profiles errgroup.Group
+	var paths []string
+	for _, controller := range controllers {
+		path := filepath.Join(directory, controller.Name)
+		paths = append(paths, path)
+		profiles.Go(func() error {
+			var profile bytes.Buffer
+			url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", controller.MetricsAddress, window.Seconds())
+			return errors.Join(cluster.DownloadURL(b.Context(), http.DefaultClient, url, &profile), os.WriteFile(path, profile.Bytes(), 0o600))
+		})
 	}
 	ctx, cancel := context.WithTimeout(b.Context(), *window)
 	defer cancel()
-	start := time.Now()
-	called, masters = readSeconds(c.Controllers[:1]), readSeconds(c.Controllers[3:])
 	run(ctx)
-	seconds := time.Since(start).Seconds()
-	return (readSeconds(c.Controllers[:1]) - called) / seconds, (readSeconds(c.Controllers[3:]) - masters) / seconds
+	require.NoError(b, profiles.Wait())
+	sumSeconds := func(paths []string) (seconds float64) {
+		output, err := exec.Command("go", append([]string{"tool", "pprof", "-top", "-nodefraction=0", "-unit=s", "-focus", measuredPattern, "-ignore", ignoredPattern}, paths...)...).Output()
+		require.NoError(b, err)
+		_, total, _ := strings.Cut(string(output), "accounting for ")
+		_, err = fmt.Sscanf(total, "%f", &seconds)
+		require.NoError(b, err)
+		return seconds
+	}
+	return sumSeconds(paths[:1]), sumSeconds(paths[1:])
 }
 
 // BenchmarkCalls makes one call at a time. Run it with -benchtime 1x and -binary.
@@ -108,17 +130,17 @@ func BenchmarkCalls(b *testing.B) {
 	intentService := api.NewIntentServiceClient(c.HTTPClient, c.Controllers[0].GetAPIURL(), client.WithSchemaVersion())
 	clusterService := api.NewClusterServiceClient(c.HTTPClient, c.Controllers[0].GetAPIURL())
 	waitIdly := func(ctx context.Context) { <-ctx.Done() }
-	idleCalled, idleMasters := measureCores(b, c, waitIdly)
-	fmt.Printf("%d hypervisors; idle: %.3f cores on the called controller, %.2f on the masters\n", *hypervisorCount, idleCalled, idleMasters)
+	idleCalled, idleMasters := measureSeconds(b, c, waitIdly)
+	perSecond := 1000 / window.Seconds()
+	fmt.Printf("%d hypervisors, CPU ms on the called controller + on all masters: idle %.1f+%.1f/s", *hypervisorCount, idleCalled*perSecond, idleMasters*perSecond)
 	measureCall := func(name string, call func() error) {
-		callCount, start := 0, time.Now()
-		called, masters := measureCores(b, c, func(ctx context.Context) {
+		callCount := 0.0
+		called, masters := measureSeconds(b, c, func(ctx context.Context) {
 			for ; ctx.Err() == nil; callCount++ {
 				require.NoError(b, call())
 			}
 		})
-		interval := float64(time.Since(start).Milliseconds()) / float64(callCount)
-		fmt.Printf("  %s: %.2f ms per call; CPU %.2f ms, and %.2f on the masters\n", name, interval, (called-idleCalled)*interval, (masters-idleMasters)*interval)
+		fmt.Printf("; %s %.2f+%.2f", name, 1000*(called-idleCalled)/callCount, 1000*(masters-idleMasters)/callCount)
 	}
 	port := fmt.Sprint("port-", *hypervisorCount-1)
 	measureCall("wait", func() error {
@@ -141,9 +163,10 @@ func BenchmarkCalls(b *testing.B) {
 
 	stream, err := intentService.WatchPortStatus(b.Context(), connect.NewRequest(&holdfastv1.WatchRequest{}))
 	require.NoError(b, err)
+	defer stream.Close()
 	for stream.Receive() && stream.Msg().IsIncomplete {
 	}
 	require.NoError(b, stream.Err())
-	called, masters := measureCores(b, c, waitIdly)
-	fmt.Printf("  watch of all ports: %.3f cores, and %.2f on the masters\n", called-idleCalled, masters-idleMasters)
+	called, masters := measureSeconds(b, c, waitIdly)
+	fmt.Printf("; watch of all ports %.1f+%.1f/s\n", (called-idleCalled)*perSecond, (masters-idleMasters)*perSecond)
 }
