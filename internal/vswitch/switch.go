@@ -53,6 +53,9 @@ type Bindings map[entry.NameHash]uint32
 // TunnelPort is the OpenFlow port number of the Geneve port. It is above entry.MaxSlot.
 const TunnelPort = flow.PortTunnel
 
+// TunnelUDPPort is the destination port of Geneve.
+const TunnelUDPPort = 6081
+
 // Batch is one atomic write. No key occurs twice in it.
 type Batch struct {
 	Fence   Fence

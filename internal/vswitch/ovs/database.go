@@ -16,6 +16,7 @@ import (
 	"github.com/ovn-org/libovsdb/model"
 	"github.com/ovn-org/libovsdb/ovsdb"
 
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -199,7 +200,7 @@ func (d *database) reconfigure(ctx context.Context, operations []ovsdb.Operation
 		sequence, _ = row["next_cfg"].(float64)
 	}
 	if !pollUntil(ctx, func() bool { return d.getRoot().AppliedSequence >= int(sequence) }) {
-		return fmt.Errorf("ovs-vswitchd has not applied the change within %s", controlTimeout)
+		return fmt.Errorf("ovs-vswitchd has not applied the change within %s", control.Timeout)
 	}
 	return nil
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/ovn-org/libovsdb/ovsdb"
+
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 )
 
 // From Open vSwitch 3.3, dpctl refuses all zone limits while the database has any. This file then writes the agent's
@@ -117,7 +119,7 @@ func (s *Switch) setZoneLimits(target datapath, limits map[uint16]int, usedZones
 	}
 	s.hasDatabaseLimits.Store(true)
 	// The last call follows the end of the Switch's own connection.
-	ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), control.Timeout)
 	defer cancel()
 	database, err := connectDatabase(ctx, s.config)
 	if err == nil {

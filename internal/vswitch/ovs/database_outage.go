@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 )
 
 // This file reports an outage of ovsdb-server. Without its database lock, ovs-vswitchd skips its main loop
@@ -69,7 +70,7 @@ func (s *Switch) reportDatabase(database *database, isAnswering bool) {
 
 // probeDatabase returns nil also for a paused ovsdb-server, whose lock ovs-vswitchd keeps.
 func (s *Switch) probeDatabase(ctx context.Context, database *database) error {
-	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	ctx, cancel := context.WithTimeout(ctx, control.Timeout)
 	defer cancel()
 	err := database.client.Echo(ctx)
 	if err != nil && !errors.Is(ctx.Err(), context.DeadlineExceeded) {
@@ -101,7 +102,7 @@ func (s *Switch) readKernelLinkStates(observed *observation) {
 		return
 	}
 	states := map[string]string{}
-	err := runInSwitchNamespace(s.config.RunDirectory, func() error {
+	err := control.RunInNamespace(s.config.RunDirectory, func() error {
 		devices, err := net.Interfaces()
 		for _, device := range devices {
 			if device.Flags&net.FlagRunning != 0 {

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 )
 
 const (
@@ -37,7 +38,7 @@ var (
 
 // checkVersion returns an error that wraps errUnsupportedVersion if the running ovs-vswitchd is too old.
 func checkVersion(runDirectory string) error {
-	output, err := runControlCommand(runDirectory, "version")
+	output, err := control.RunCommand(runDirectory, "version")
 	match := versionPattern.FindStringSubmatch(output)
 	if match == nil {
 		return err
@@ -57,7 +58,7 @@ type datapath struct {
 func (d datapath) getName() string { return d.kind + "@ovs-" + d.kind }
 
 func (d datapath) runCommand(command string, arguments ...string) (string, error) {
-	return runControlCommand(d.runDirectory, "dpctl/"+command, append([]string{d.getName()}, arguments...)...)
+	return control.RunCommand(d.runDirectory, "dpctl/"+command, append([]string{d.getName()}, arguments...)...)
 }
 
 // readConntrackUsage returns the table's totals.
@@ -65,7 +66,7 @@ func (d datapath) readConntrackUsage() (usage conntrack.Usage, err error) {
 	if d.kind != kernelDatapath {
 		return readUsage(func(command string) (string, error) { return d.runCommand(command) }, "ct-get-nconns", "ct-get-maxconns")
 	}
-	err = runInSwitchNamespace(d.runDirectory, func() error {
+	err = control.RunInNamespace(d.runDirectory, func() error {
 		usage, err = readKernelUsage()
 		return err
 	})

@@ -105,3 +105,19 @@ func correctMovedInterfaces(moved []*attachedInterface) error {
 	}
 	return nil
 }
+
+// listKernelDevices returns the sorted names of the kernel devices among interfaces, and behind those that have an iface-id.
+func listKernelDevices(interfaces []attachedInterface) (names []string) {
+	for _, row := range interfaces {
+		if row.isKernelDevice() {
+			names = append(names, row.Name)
+		}
+	}
+	for _, row := range listGuestInterfaces(interfaces) {
+		if row.isKernelDevice() {
+			names = append(names, row.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/gateway"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -206,7 +207,7 @@ func (h *electorHost) StartListing(zones []uint16) {
 func (d datapath) listTranslations(zones []uint16) (conntrack.Translations, error) {
 	translations := conntrack.NewTranslations(zones)
 	if d.kind == kernelDatapath {
-		return translations, runInSwitchNamespace(d.runDirectory, translations.ReadKernel)
+		return translations, control.RunInNamespace(d.runDirectory, translations.ReadKernel)
 	}
 	var arguments []string
 	if len(zones) == 1 {

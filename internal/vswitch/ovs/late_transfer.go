@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -65,7 +66,7 @@ func (r *lateRepairs) runRepairs(ctx context.Context, repairZones func(zones []u
 func (s *Switch) repairLateTransfers(ctx context.Context) {
 	var lastWarning time.Time
 	s.lateRepairs.runRepairs(ctx, func(zones []uint16) {
-		err := runInSwitchNamespace(s.config.RunDirectory, func() error { return conntrack.ClearMaxACK(zones) })
+		err := control.RunInNamespace(s.config.RunDirectory, func() error { return conntrack.ClearMaxACK(zones) })
 		if err != nil && ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
 			lastWarning = time.Now()
 			s.logger.Warn("cannot repair the transferred TCP connections; their resets may be dropped", "error", err)

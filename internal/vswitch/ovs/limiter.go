@@ -12,6 +12,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -90,7 +91,7 @@ func (l *connectionLimiter) poll(bridge *bridgeRow) {
 	}
 	// A pass that lists a large table takes at most a fifth of a core.
 	l.ports, l.nextPass = ports, start.Add(max(limitInterval, 5*time.Since(start)))
-	if errors.Is(err, errNoAnswer) {
+	if errors.Is(err, control.ErrNoAnswer) {
 		l.nextPass = time.Time{} // maintainHost reports it.
 		return
 	}
@@ -232,13 +233,13 @@ func (l *connectionLimiter) logEviction(ports []limitedPort, slot uint16, count 
 	l.owner.logger.Warn("deleted connections of a port whose tenant is above its share of the conntrack table", "port", ports[index].id, "zone", slot, "count", count)
 }
 
-// flushZone wraps errNoAnswer if the connection to ovs-vswitchd has ended.
+// flushZone wraps control.ErrNoAnswer if the connection to ovs-vswitchd has ended.
 func (s *Switch) flushZone(zone uint16) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	link := s.liveLink.Load()
 	if link == nil {
-		return fmt.Errorf("%w to the flush of conntrack zone %d", errNoAnswer, zone)
+		return fmt.Errorf("%w to the flush of conntrack zone %d", control.ErrNoAnswer, zone)
 	}
 	return link.FlushZones([]uint16{zone})
 }
@@ -273,7 +274,7 @@ func (l *connectionLimiter) shareKernelTable(ports []limitedPort, current map[ui
 	if l.usage.Capacity == 0 || l.usage.Count <= l.usage.GetFreeCount() && !hasFullPort { // A capacity of 0 is unlimited.
 		return nil, nil
 	}
-	err := runInSwitchNamespace(l.datapath.runDirectory, func() error {
+	err := control.RunInNamespace(l.datapath.runDirectory, func() error {
 		entries, err := conntrack.ListEntries(listSlots(ports))
 		if err != nil {
 			return err

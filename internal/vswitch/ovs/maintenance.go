@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/hostfilter"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -24,7 +26,7 @@ const (
 // maintenance is the state of maintainHost between its passes.
 type maintenance struct {
 	mutex  sync.Mutex
-	filter hostFilter
+	filter hostfilter.Filter
 	// The last examination of the datapath: its time, its inputs and its findings.
 	datapathTime time.Time
 	link         *link
@@ -126,41 +128,41 @@ func (s *Switch) examineSettings(database *database, bridge *bridgeRow, isOwned 
 	}
 }
 
-// maintainNetworkStack reads the host's addresses and, if mayFilter is set, writes the hostFilter.
+// maintainNetworkStack reads the host's addresses and, if mayFilter is set, writes the hostfilter.Filter.
 func (s *Switch) maintainNetworkStack(database *database, bridge *bridgeRow, mayFilter bool, observed *observation) {
 	datapathType := bridge.getDatapathType()
 	if datapathType != kernelDatapath && datapathType != userspaceDatapath {
 		return // The dummy datapath has no kernel devices.
 	}
 	filter := &s.maintenance.filter
-	content := filterContent{skipsTunnelTracking: datapathType == kernelDatapath}
-	change, consequence := fmt.Sprint("stop tracking the connections of UDP port ", tunnelUDPPort), "tunnel packets fill the conntrack table"
+	content := hostfilter.Content{SkipsTunnelTracking: datapathType == kernelDatapath}
+	change, consequence := fmt.Sprint("stop tracking the connections of UDP port ", vswitch.TunnelUDPPort), "tunnel packets fill the conntrack table"
 	if datapathType == userspaceDatapath {
 		change, consequence = "close the host's network stack to the bridge's interfaces", "guests can reach the host's network stack"
-		content.devices = listKernelDevices(observed.interfaces)
+		content.Devices = listKernelDevices(observed.interfaces)
 	}
 	if !mayFilter {
 		observed.setupChanges = append(observed.setupChanges, change)
 	}
-	err := runInSwitchNamespace(s.config.RunDirectory, func() error {
+	err := control.RunInNamespace(s.config.RunDirectory, func() error {
 		addresses, err := listAddresses()
-		content.linuxBridges = filter.content.linuxBridges // They stay closed after an error.
+		content.LinuxBridges = filter.GetContent().LinuxBridges // They stay closed after an error.
 		if err == nil {
 			observed.setAddresses(addresses, database, datapathType)
 			var linuxBridges []string
 			if linuxBridges, err = examineDevices(observed.interfaces, addresses); err == nil {
-				content.linuxBridges = linuxBridges
+				content.LinuxBridges = linuxBridges
 			}
 		}
 		if mayFilter {
-			isRepair, err := filter.setContent(content)
+			isRepair, err := filter.SetContent(content)
 			if err != nil {
-				observed.addProblem(vswitch.ScopeSetup, "%s: write nftables table %s: %v", consequence, filter.tableName, err)
+				observed.addProblem(vswitch.ScopeSetup, "%s: write nftables table %s: %v", consequence, filter.TableName, err)
 			} else if isRepair {
-				s.logger.Info("changed a setting", "change", "restore nftables table "+filter.tableName+", which another program had changed")
+				s.logger.Info("changed a setting", "change", "restore nftables table "+filter.TableName+", which another program had changed")
 			}
-		} else if len(content.linuxBridges) > 0 {
-			observed.setupChanges = append(observed.setupChanges, "close the host's network stack to the Linux bridges "+strings.Join(content.linuxBridges, ", "))
+		} else if len(content.LinuxBridges) > 0 {
+			observed.setupChanges = append(observed.setupChanges, "close the host's network stack to the Linux bridges "+strings.Join(content.LinuxBridges, ", "))
 		}
 		return err
 	})

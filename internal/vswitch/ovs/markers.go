@@ -7,7 +7,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 )
 
-// On a defective datapath, the modification of one megaflow costs the whole cache: see megaflows.go. But a revalidator deletes
+// On a defective datapath, the modification of one megaflow costs the whole cache: see package megaflow. But a revalidator deletes
 // a megaflow, instead of modifying it, if its new translation reads a bit that it does not match. While the cache is large, a flow
 // that redirects traffic therefore gets a marker with another bit than its last one. See journal/megaflow-bug.md.
 

@@ -10,6 +10,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/metadata"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 )
 
 // This file attaches the metadata proxy to the bridge, as the OpenFlow port flow.PortMetadata.
@@ -63,7 +64,7 @@ func (s *Switch) maintainMetadataPort(database *database, bridge *bridgeRow, isO
 	}
 	if port.proxy != nil && port.link == nil {
 		var link *metadata.Link
-		if err := runInSwitchNamespace(s.config.RunDirectory, func() (err error) {
+		if err := control.RunInNamespace(s.config.RunDirectory, func() (err error) {
 			link, err = metadata.NewLink()
 			return err
 		}); err != nil {

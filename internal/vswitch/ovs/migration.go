@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -126,7 +127,7 @@ func (s *Switch) hasGuestLeft(slot uint16) bool {
 // ListConnections implements responder.Datapath.
 func (d datapath) ListConnections(zones []uint16) (connections map[uint16][]vswitch.TrackedConnection, err error) {
 	if d.kind == kernelDatapath {
-		err = runInSwitchNamespace(d.runDirectory, func() error {
+		err = control.RunInNamespace(d.runDirectory, func() error {
 			connections, err = conntrack.ListConnections(zones)
 			return err
 		})
@@ -153,7 +154,7 @@ type connectionTracker struct {
 func (t connectionTracker) AcceptAnySequence(zones []uint16) error {
 	if t.kind == kernelDatapath {
 		t.owner.lateRepairs.addZones(zones)
-		return runInSwitchNamespace(t.runDirectory, func() error { return conntrack.AcceptAnySequence(zones) })
+		return control.RunInNamespace(t.runDirectory, func() error { return conntrack.AcceptAnySequence(zones) })
 	}
 	return t.owner.sequenceCheck.disableCheck(t.datapath, zones)
 }

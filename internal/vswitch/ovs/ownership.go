@@ -11,6 +11,7 @@ import (
 	"github.com/ovn-org/libovsdb/ovsdb"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -18,9 +19,9 @@ import (
 // pollInterval is for the rare waits for ovs-vswitchd to apply a setting.
 const pollInterval = 2 * time.Millisecond
 
-// pollUntil reports whether condition became true within controlTimeout.
+// pollUntil reports whether condition became true within control.Timeout.
 func pollUntil(ctx context.Context, condition func() bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	ctx, cancel := context.WithTimeout(ctx, control.Timeout)
 	defer cancel()
 	for !condition() {
 		if wait.Sleep(ctx, pollInterval) != nil {
@@ -134,7 +135,7 @@ func (s *Switch) enableProtocol(fence vswitch.Fence, mode vswitch.SynchronizeMod
 // followWithoutProtocol counts the flows of a bridge that refuses OpenFlow 1.4,
 // which tells the agent whether to hold it. It always returns an error.
 func (s *Switch) followWithoutProtocol(ctx context.Context, ready func(error)) error {
-	dump, err := runControlCommand(s.config.RunDirectory, "bridge/dump-flows", s.config.Bridge)
+	dump, err := control.RunCommand(s.config.RunDirectory, "bridge/dump-flows", s.config.Bridge)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 )
 
 // routeFindings says to which peers the switch cannot send from source.
@@ -53,7 +54,7 @@ func (s *Switch) traceTunnels(datapathType string, requirements vswitch.Requirem
 		return findings
 	}
 	tracer := tunnelTracer{datapath{s.config.RunDirectory, datapathType}, s.database.Load(), requirements.TunnelIP}
-	err := runInSwitchNamespace(s.config.RunDirectory, func() error {
+	err := control.RunInNamespace(s.config.RunDirectory, func() error {
 		groups, err := tracer.groupPeers(requirements.Peers)
 		if err != nil {
 			return err
@@ -118,7 +119,7 @@ func (t tunnelTracer) groupPeers(prefixes []entry.Prefix) ([][]entry.IP, error) 
 		addRoute(rule.Dst.String(), "rule", rule.Priority, rule.Table, rule.Type)
 	}
 	if t.datapath.kind == userspaceDatapath {
-		output, err := runControlCommand(t.datapath.runDirectory, "ovs/route/show")
+		output, err := control.RunCommand(t.datapath.runDirectory, "ovs/route/show")
 		if err != nil {
 			return nil, err
 		}
@@ -196,7 +197,7 @@ func lookUpTunnelRoute(source, peer entry.IP, mark uint32, serviceType uint8) (d
 	request.AddData(header)
 	for kind, value := range map[int][]byte{
 		unix.RTA_DST: peer.Addr().AsSlice(), unix.RTA_SRC: source.Addr().AsSlice(), unix.RTA_MARK: nl.Uint32Attr(mark),
-		unix.RTA_IP_PROTO: {unix.IPPROTO_UDP}, unix.RTA_DPORT: binary.BigEndian.AppendUint16(nil, tunnelUDPPort),
+		unix.RTA_IP_PROTO: {unix.IPPROTO_UDP}, unix.RTA_DPORT: binary.BigEndian.AppendUint16(nil, vswitch.TunnelUDPPort),
 	} {
 		request.AddData(nl.NewRtAttr(kind, value))
 	}
@@ -240,7 +241,7 @@ func (t tunnelTracer) describeDrop(deviceName string) string {
 }
 
 func (t tunnelTracer) runTrace(command string, arguments ...string) (output string, isDropped bool, err error) {
-	output, err = runControlCommand(t.datapath.runDirectory, command, arguments...)
+	output, err = control.RunCommand(t.datapath.runDirectory, command, arguments...)
 	match := datapathActionsPattern.FindStringSubmatch(output)
 	if match == nil {
 		return "", false, cmp.Or(err, fmt.Errorf("the output of %s lacks the datapath actions", command))

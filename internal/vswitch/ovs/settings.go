@@ -17,7 +17,6 @@ import (
 const (
 	tunnelName      = "holdfast-geneve"
 	tunnelType      = "geneve"
-	tunnelUDPPort   = 6081
 	openFlowVersion = "OpenFlow14"
 	secureFailMode  = "secure"
 )
@@ -108,7 +107,7 @@ func planSettings(bridge *bridgeRow, interfaces []attachedInterface) (changes []
 // capturesTunnelTraffic reports whether the interface competes with the agent's
 // Geneve port. Open vSwitch gives a packet to the most specific port of any bridge.
 func (row *interfaceRow) capturesTunnelTraffic() bool {
-	return row.Type == tunnelType && (row.Options["dst_port"] == "" || row.Options["dst_port"] == strconv.Itoa(tunnelUDPPort))
+	return row.Type == tunnelType && (row.Options["dst_port"] == "" || row.Options["dst_port"] == strconv.Itoa(vswitch.TunnelUDPPort))
 }
 
 func findTunnel(interfaces []attachedInterface) (tunnel attachedInterface, found bool) {
@@ -167,7 +166,7 @@ func listForeignSettingProblems(database *database, own *bridgeRow, peers []entr
 			}) {
 				scope = vswitch.ScopeSetup
 			}
-			problems = append(problems, newProblem(scope, "Geneve port %s of bridge %s captures tunnel traffic on UDP port %d", row.Name, row.bridge.Name, tunnelUDPPort))
+			problems = append(problems, newProblem(scope, "Geneve port %s of bridge %s captures tunnel traffic on UDP port %d", row.Name, row.bridge.Name, vswitch.TunnelUDPPort))
 		}
 	}
 	return problems

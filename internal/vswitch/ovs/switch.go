@@ -168,7 +168,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	}
 	logger := cmp.Or(config.Logger, slog.Default()).With("bridge", config.Bridge)
 	s := &Switch{config: config, logger: logger, file: file, invalidated: make(chan struct{}, 1)}
-	s.maintenanceSignal, s.maintenance.filter.tableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
+	s.maintenanceSignal, s.maintenance.filter.TableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
 	s.health.Store(&vswitch.Health{})
 	if config.Metadata != nil {
 		s.metadata.proxy = metadata.NewProxy(*config.Metadata, logger)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 )
 
 // Open vSwitch 3.1.0 counts 0 CPUs in the first 10 s after a boot. On a host with up to two, it
@@ -79,7 +80,7 @@ func (l *link) examineUpcallThreads(target datapath, database *database, observe
 	if l.upcalls.hasThreads {
 		return
 	}
-	output, err := runControlCommand(target.runDirectory, "upcall/show")
+	output, err := control.RunCommand(target.runDirectory, "upcall/show")
 	if err != nil {
 		observed.addProblem(vswitch.ScopeSwitch, "ovs-vswitchd does not answer: %v", err)
 		return

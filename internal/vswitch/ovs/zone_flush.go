@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -67,7 +68,7 @@ func (s *Switch) removeEmptyZones(d datapath, zones []uint16) []uint16 {
 
 // deleteKernelEntries empties zones in one walk.
 func (d datapath) deleteKernelEntries(zones []uint16) error {
-	return runInSwitchNamespace(d.runDirectory, func() error {
+	return control.RunInNamespace(d.runDirectory, func() error {
 		entries, err := conntrack.ListEntries(zones)
 		if err != nil {
 			return err

@@ -1,10 +1,9 @@
-package ovs
+package megaflow
 
 import (
 	"testing"
 	"time"
 
-	"github.com/ovn-org/libovsdb/ovsdb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
@@ -26,21 +25,21 @@ netdev@ovs-netdev:
 
   6: (keys 7)
 `
-	require.Equal(t, cacheStatus{megaflowCount: 13007, threadCount: 2, roundCost: 201 * time.Millisecond}, parseCacheStatus(output))
+	require.Equal(t, Status{megaflowCount: 13007, ThreadCount: 2, roundCost: 201 * time.Millisecond}, ParseStatus(output))
 }
 
 func TestCostFollowsTheRoundsAfterWrites(t *testing.T) {
-	estimator, writes := costEstimator{megaflowCost: initialMegaflowCost}, vswitch.Difference{}
+	estimator, writes := NewCostEstimator(), vswitch.Difference{}
 	poll := func(count, megaflowCount int, roundCost time.Duration, isWriting bool) (cost time.Duration) {
 		for index := range count {
-			status := cacheStatus{megaflowCount: megaflowCount, roundCost: roundCost / 10} // A round that only collects statistics.
+			status := Status{megaflowCount: megaflowCount, roundCost: roundCost / 10} // A round that only collects statistics.
 			if index%4 == 0 {
 				status.roundCost = roundCost
 			}
 			if isWriting {
 				writes.Adds++
 			}
-			cost = estimator.addPoll(status, writes)
+			cost = estimator.AddPoll(status, writes)
 		}
 		return cost
 	}
@@ -50,25 +49,4 @@ func TestCostFollowsTheRoundsAfterWrites(t *testing.T) {
 	require.InDelta(t, 400*time.Millisecond, poll(200, 10000, 400*time.Millisecond, true), float64(time.Millisecond))
 	require.Greater(t, poll(2, 0, 0, true), 300*time.Millisecond, "a flush")
 	require.Zero(t, poll(40, 0, 0, true))
-}
-
-func TestMaxRevalidatorIsRaisedOnlyForSlowRevalidations(t *testing.T) {
-	var guard evictionGuard
-	now, root := time.Now(), &rootRow{OtherConfig: map[string]string{}}
-	plan := func(delay, duration time.Duration) ovsdb.Mutator {
-		now = now.Add(delay)
-		if changes := guard.planSetting(now, root, duration); changes != nil {
-			return changes[0].operations[0].Mutations[0].Mutator
-		}
-		return ""
-	}
-	require.Empty(t, plan(0, slowRevalidation-1))
-	require.Equal(t, ovsdb.MutateOperationInsert, plan(0, slowRevalidation))
-	root.OtherConfig[maxRevalidatorKey] = raisedMaxRevalidator
-	require.Empty(t, plan(time.Hour, slowRevalidation/2))
-	require.Empty(t, plan(restoreDelay-1, 0))
-	require.Equal(t, ovsdb.MutateOperationDelete, plan(1, 0))
-	root.OtherConfig[maxRevalidatorKey] = "500"
-	require.Empty(t, plan(0, time.Second))
-	require.Empty(t, plan(time.Hour, 0))
 }

@@ -1,4 +1,5 @@
-package ovs
+// Package control reaches a running ovs-vswitchd: its control socket, as ovs-appctl does, and its network namespace.
+package control
 
 import (
 	"encoding/json"
@@ -11,14 +12,14 @@ import (
 	"time"
 )
 
-// controlTimeout bounds one command on the control socket.
-const controlTimeout = 5 * time.Second
+// Timeout bounds one command on the control socket.
+const Timeout = 5 * time.Second
 
-// errNoAnswer is any failure of a command other than its refusal.
-var errNoAnswer = errors.New("no answer")
+// ErrNoAnswer is any failure of a command other than its refusal.
+var ErrNoAnswer = errors.New("no answer")
 
-// dialControl connects to the socket of ovs-vswitchd that ovs-appctl uses.
-func dialControl(runDirectory string) (*net.UnixConn, error) {
+// dial connects to the socket of ovs-vswitchd that ovs-appctl uses.
+func dial(runDirectory string) (*net.UnixConn, error) {
 	processID, err := os.ReadFile(filepath.Join(runDirectory, "ovs-vswitchd.pid"))
 	if err != nil {
 		return nil, err
@@ -27,15 +28,15 @@ func dialControl(runDirectory string) (*net.UnixConn, error) {
 	return net.DialUnix("unix", nil, &net.UnixAddr{Name: filepath.Join(runDirectory, name)})
 }
 
-// runControlCommand returns the output of `ovs-appctl command arguments...`.
-func runControlCommand(runDirectory, command string, arguments ...string) (string, error) {
-	connection, err := dialControl(runDirectory)
+// RunCommand returns the output of `ovs-appctl command arguments...`.
+func RunCommand(runDirectory, command string, arguments ...string) (string, error) {
+	connection, err := dial(runDirectory)
 	if err != nil {
-		return "", fmt.Errorf("%w to ovs-vswitchd command %s: %w", errNoAnswer, command, err)
+		return "", fmt.Errorf("%w to ovs-vswitchd command %s: %w", ErrNoAnswer, command, err)
 	}
 	defer connection.Close()
 	var reply struct{ Result, Error string }
-	err = connection.SetDeadline(time.Now().Add(controlTimeout))
+	err = connection.SetDeadline(time.Now().Add(Timeout))
 	if err == nil {
 		err = json.NewEncoder(connection).Encode(map[string]any{"id": 0, "method": command, "params": append([]string{}, arguments...)})
 	}
@@ -43,7 +44,7 @@ func runControlCommand(runDirectory, command string, arguments ...string) (strin
 		err = json.NewDecoder(connection).Decode(&reply)
 	}
 	if err != nil {
-		return "", fmt.Errorf("%w to ovs-vswitchd command %s: %w", errNoAnswer, command, err)
+		return "", fmt.Errorf("%w to ovs-vswitchd command %s: %w", ErrNoAnswer, command, err)
 	}
 	if reply.Error != "" {
 		return "", fmt.Errorf("ovs-vswitchd command %s: %s", command, strings.Join(strings.Fields(reply.Error), " "))

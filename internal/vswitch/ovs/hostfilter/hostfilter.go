@@ -1,4 +1,5 @@
-package ovs
+// Package hostfilter keeps guests from the host's network stack, and tunnel packets from its conntrack table, with nftables.
+package hostfilter
 
 import (
 	"encoding/binary"
@@ -12,30 +13,32 @@ import (
 	"github.com/google/nftables/expr"
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
-// hostFilter is the agent's nftables tables, which outlive it. The methods must
+// Filter is the agent's nftables tables, which outlive it. The methods must
 // run in the namespace of ovs-vswitchd.
-type hostFilter struct {
-	tableName string
+type Filter struct {
+	TableName string
 	// content is that of the tables when the ruleset had generation, which is 0 if unknown.
-	content    filterContent
+	content    Content
 	generation uint32
 	// listing is what the kernel returned for content.
 	listing []any
 }
 
-// filterContent selects the rules.
-type filterContent struct {
-	// skipsTunnelTracking is for the kernel datapath. Each inner connection has its own
+// Content selects the rules.
+type Content struct {
+	// SkipsTunnelTracking is for the kernel datapath. Each inner connection has its own
 	// outer source port, so it would add two entries that count for no tenant.
-	skipsTunnelTracking bool
-	// devices, otherwise, are separated from the host's network stack. ovs-vswitchd reads
+	SkipsTunnelTracking bool
+	// Devices, otherwise, are separated from the host's network stack. ovs-vswitchd reads
 	// them through packet sockets, which get a copy of each packet before the nftables hooks,
 	// so the stack would get it too. The tables match names, which covers a device that is recreated.
-	devices []string
-	// linuxBridges are between a guest and its interface. On either datapath, each is a device of the host's stack.
-	linuxBridges []string
+	Devices []string
+	// LinuxBridges are between a guest and its interface. On either datapath, each is a device of the host's stack.
+	LinuxBridges []string
 }
 
 // filterChain has one rule.
@@ -95,19 +98,19 @@ func newTunnelChain(name string, hook *nftables.ChainHook) filterChain {
 		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
 		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{unix.IPPROTO_UDP}},
 		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binary.BigEndian.AppendUint16(nil, tunnelUDPPort)},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binary.BigEndian.AppendUint16(nil, vswitch.TunnelUDPPort)},
 		&expr.Notrack{},
 	}}
 }
 
 // getRules returns the chains of each table, and the sets of device names that every table has.
-func (c filterContent) getRules() (chains map[nftables.TableFamily][]filterChain, sets map[string][]string) {
+func (c Content) getRules() (chains map[nftables.TableFamily][]filterChain, sets map[string][]string) {
 	chains, sets = maps.Clone(tunnelChains), map[string][]string{}
-	if !c.skipsTunnelTracking {
-		chains, sets[deviceSetName] = maps.Clone(deviceChains), c.devices
+	if !c.SkipsTunnelTracking {
+		chains, sets[deviceSetName] = maps.Clone(deviceChains), c.Devices
 	}
-	if len(c.linuxBridges) > 0 {
-		sets[linuxBridgeSetName] = c.linuxBridges
+	if len(c.LinuxBridges) > 0 {
+		sets[linuxBridgeSetName] = c.LinuxBridges
 		for family, added := range linuxBridgeChains {
 			chains[family] = slices.Concat(chains[family], added)
 		}
@@ -115,25 +118,12 @@ func (c filterContent) getRules() (chains map[nftables.TableFamily][]filterChain
 	return chains, sets
 }
 
-// listKernelDevices returns the sorted names of the kernel devices among interfaces, and behind those that have an iface-id.
-func listKernelDevices(interfaces []attachedInterface) (names []string) {
-	for _, row := range interfaces {
-		if row.isKernelDevice() {
-			names = append(names, row.Name)
-		}
-	}
-	for _, row := range listGuestInterfaces(interfaces) {
-		if row.isKernelDevice() {
-			names = append(names, row.Name)
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
-}
+// GetContent returns the argument of the last successful SetContent.
+func (f *Filter) GetContent() Content { return f.content }
 
-// setContent replaces the tables atomically, unless neither content nor any part of
+// SetContent replaces the tables atomically, unless neither content nor any part of
 // the ruleset has changed. isRepair means that another program had changed the tables.
-func (f *hostFilter) setContent(content filterContent) (isRepair bool, err error) {
+func (f *Filter) SetContent(content Content) (isRepair bool, err error) {
 	generation, err := getRulesetGeneration()
 	if err != nil || generation == f.generation && reflect.DeepEqual(content, f.content) {
 		return false, err
@@ -144,11 +134,11 @@ func (f *hostFilter) setContent(content filterContent) (isRepair bool, err error
 	if f.generation != 0 {
 		previousFamilies, _ := f.content.getRules()
 		for family := range previousFamilies {
-			batch.DelTable(batch.AddTable(&nftables.Table{Name: f.tableName, Family: family}))
+			batch.DelTable(batch.AddTable(&nftables.Table{Name: f.TableName, Family: family}))
 		}
 	}
 	for family, chains := range families {
-		table := &nftables.Table{Name: f.tableName, Family: family}
+		table := &nftables.Table{Name: f.TableName, Family: family}
 		batch.DelTable(batch.AddTable(table)) // The deletion of an absent table would fail the batch.
 		batch.AddTable(table)
 		for name, devices := range sets {
@@ -171,11 +161,11 @@ func (f *hostFilter) setContent(content filterContent) (isRepair bool, err error
 }
 
 // listTables returns the rules and the number of devices, to compare with another listing. What cannot be read is empty.
-func (f *hostFilter) listTables() (listing []any) {
+func (f *Filter) listTables() (listing []any) {
 	var connection nftables.Conn
 	families, sets := f.content.getRules()
 	for _, family := range slices.Sorted(maps.Keys(families)) {
-		table := &nftables.Table{Name: f.tableName, Family: family}
+		table := &nftables.Table{Name: f.TableName, Family: family}
 		for _, name := range slices.Sorted(maps.Keys(sets)) {
 			elements, _ := connection.GetSetElements(&nftables.Set{Table: table, Name: name})
 			listing = append(listing, len(elements))

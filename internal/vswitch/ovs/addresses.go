@@ -3,8 +3,6 @@ package ovs
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"syscall"
@@ -12,40 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
-	"github.com/nalora-cloud/holdfast/internal/platform/netns"
 )
-
-// runInSwitchNamespace calls function in the network namespace of ovs-vswitchd,
-// where its interfaces are. That is normally the agent's own.
-func runInSwitchNamespace(runDirectory string, function func() error) error {
-	processID, err := getSwitchProcessID(runDirectory)
-	if err != nil {
-		return fmt.Errorf("%w from ovs-vswitchd: %w", errNoAnswer, err)
-	}
-	if processID == 0 {
-		return errors.New("ovs-vswitchd is outside the agent's PID namespace")
-	}
-	return netns.RunInProcessNamespace(int(processID), function)
-}
-
-// getSwitchProcessID asks the kernel, because the number in a stale pidfile may belong to any process.
-func getSwitchProcessID(runDirectory string) (int32, error) {
-	connection, err := dialControl(runDirectory)
-	if err != nil {
-		return 0, err
-	}
-	defer connection.Close()
-	file, err := connection.File()
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	credentials, err := unix.GetsockoptUcred(int(file.Fd()), unix.SOL_SOCKET, unix.SO_PEERCRED)
-	if err != nil {
-		return 0, err
-	}
-	return credentials.Pid, nil
-}
 
 // addressDevice is the device of an address. label is the device's name unless the address is an alias.
 type addressDevice struct {
