@@ -139,6 +139,10 @@ func (r *Replica) proposeBatch() {
 	copy(r.batchEndIndexes[:], r.batchEndIndexes[1:])
 	r.batchEndIndexes[maxEagerBatches-1] = r.state.LastIndex
 	r.nextBatchAt, r.lastBatchLength = r.now+batchInterval, len(entries)
+	// Slow commits keep maxEagerBatches in flight at any load, so short batches would always wait for the whole interval.
+	if len(entries) < busyBatchLength/2 && r.syncLatency > batchInterval {
+		r.nextBatchAt = r.now + batchInterval/2
+	}
 }
 
 // proposeEntries appends all of entries or none.
