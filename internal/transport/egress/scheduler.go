@@ -3,7 +3,8 @@
 //
 // Thousands of connections that each have a packet in flight do not back off together,
 // so their sum is limited, without a configured link rate. A Scheduler bounds the
-// unacknowledged bytes of bulk transfers, and a PacketLimiter the packet rate of deltas.
+// unacknowledged bytes of bulk transfers, and a PacketLimiter finds the packet rate
+// that a Pacer divides between deltas and all other packets to agents.
 // Replication is not limited, and meets only the queue that those two leave.
 // See journal/egress-budget.md.
 package egress
