@@ -11,3 +11,5 @@
 **Limit.** The product is unchanged. On such a machine, a command near the size limit can still cause an election, as any stall of the leader does. The Raft loop copies the command into its entry. No fix was built: a copy in another goroutine cannot be preempted either, and the collector's wait for it stalls the whole process.
 
 `TestLargestCommandCausesNoElectionWithSlowFirstWritesToMemory` is expected to fail. In virtual time, it stalls the leader by 7 ns for each byte that its Raft loop allocates, which reproduces the 234 ms. A command of 1 MiB causes no election there.
+
+**Later.** From feature version 2, a transaction above 4 MiB is always uploaded in slices, also into an idle cluster and for a retry, so the Raft loop copies at most an eighth as much. Such a transaction takes about twice as long. The expected failure still describes feature version 1, which has no uploads.

@@ -24,7 +24,7 @@ func (t *Transaction) isLarge() bool {
 }
 
 func (p *Pipeline) commitLargeTransaction(transaction *Transaction) {
-	if p.config.Machine.NeedsUpload(transaction.requestID, p.Scheduler.IsRateLimited()) {
+	if p.config.Machine.NeedsUpload(transaction.requestID, len(transaction.command), p.Scheduler.IsRateLimited()) {
 		version, err := p.commitAsUpload(transaction)
 		if connect.CodeOf(err) != connect.CodeAborted {
 			transaction.finish(version, err)

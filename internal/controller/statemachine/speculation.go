@@ -17,6 +17,9 @@ import (
 const (
 	// MaxDirectCommandBytes is about 600 ports, which take 5 ms to apply. A larger transaction is uploaded.
 	MaxDirectCommandBytes = 64 << 10
+	// MaxEntryBytes bounds a command that is not uploaded. The leader's Raft loop copies an entry, which
+	// can take 7 ms per MiB in a virtual machine, and a long stall causes an election. See journal/first-writes-to-memory.md.
+	MaxEntryBytes = 4 << 20
 	// idleTimeout is the time without a small transaction after which the cluster counts as idle.
 	idleTimeout = time.Second
 	// maxSpeculationCount is the number of times that one upload is executed before its commit.
@@ -142,9 +145,12 @@ func (m *Machine) FindBlocker(request *holdfastv1.ApplyRequest) <-chan struct{} 
 // NeedsUpload is for a large transaction. An upload takes twice as long, so an import
 // into an idle cluster does without, and so does a retry that has an outcome.
 // If isRateLimited, that time is free, and the slices tell the other controllers to wait.
-func (m *Machine) NeedsUpload(requestID string, isRateLimited bool) bool {
+func (m *Machine) NeedsUpload(requestID string, byteCount int, isRateLimited bool) bool {
 	if m.settings.Load().FeatureVersion < intent.FeatureVersion2 {
 		return false
+	}
+	if byteCount > MaxEntryBytes {
+		return true
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

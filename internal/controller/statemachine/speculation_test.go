@@ -105,3 +105,10 @@ func sortRecords(records []entry.Record) []entry.Record {
 	})
 	return records
 }
+
+func TestIdleClusterUploadsOnlyACommandThatWouldStallItsLeader(t *testing.T) {
+	machine := New()
+	machine.Apply([]consensus.Entry{{Index: 1, Command: encodeCommand(t, intent.NewRaiseCommand(intent.FeatureVersion2))}})
+	require.False(t, machine.NeedsUpload("request", MaxEntryBytes, false))
+	require.True(t, machine.NeedsUpload("request", MaxEntryBytes+1, false))
+}
