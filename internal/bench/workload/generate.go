@@ -82,7 +82,8 @@ func Generate(options Options) *Workload {
 	for index := range g.tenants {
 		g.tenants[index].hasServices = options.Services && index%serviceTenantInterval == serviceTenantInterval-1
 		if options.Services && options.Profile.IsRegion() {
-			g.addVersion5Fields(&g.tenants[index])
+			g.tenants[index].isDualStack = index%dualStackInterval == dualStackInterval-1
+			g.addGateway(&g.tenants[index])
 		}
 		result.Initial = g.tenants[index].appendInitial(result.Initial)
 		result.Initial = g.tenants[index].appendServices(result.Initial, index, g.hypervisorCount)

@@ -54,7 +54,8 @@ func (g *generator) addRegion(result *Workload, options Options) stream {
 	for rank, size := range region.LargePortCounts {
 		owner := new(g.newTenant(largeTenantPrefix+strconv.Itoa(rank), size, largeTenantNetworkCount))
 		if options.Services {
-			g.addVersion5Fields(owner)
+			owner.isDualStack = rank == len(region.LargePortCounts)-1
+			g.addGateway(owner)
 		}
 		result.Initial = owner.appendInitial(result.Initial)
 		g.largeTenants, churns = append(g.largeTenants, owner), append(churns, g.newChurn(owner, size, max(1, size/500)))
@@ -89,8 +90,8 @@ func (g *generator) addRegion(result *Workload, options Options) stream {
 	}
 }
 
-// addVersion5Fields gives a tenant's router a gateway, with one candidate in each zone.
-func (g *generator) addVersion5Fields(owner *tenant) {
+// addGateway gives a tenant's router a gateway, with one candidate in each zone.
+func (g *generator) addGateway(owner *tenant) {
 	const firstGatewayIP = 198<<24 | 19<<16 // The floating IPs have the lower half of the provider network.
 	if owner.networkCount == 1 {
 		return

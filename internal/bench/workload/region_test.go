@@ -52,6 +52,11 @@ func TestRegionWithZoneLoss(t *testing.T) {
 	for resource := range state.Peek().ScanResources(intent.KindRouter) {
 		require.Len(t, state.Peek().Export(resource).GetRouter().GetGateway().GetHypervisors(), ZoneCount)
 	}
+	dualStackCount := 0
+	for _, port := range ports {
+		dualStackCount += len(port.Ips) - 1
+	}
+	require.InDelta(t, 0.25, float64(dualStackCount)/float64(len(ports)), 0.05)
 	var hostsOfLargest map[string]bool
 	changeCounts, largeCounts := map[int]int{}, map[string]int{}
 	lostPortCount, movedCount := 0, 0

@@ -14,6 +14,7 @@ type tenant struct {
 	networkCount int
 	hot          bool
 	hasServices  bool
+	isDualStack  bool
 	// gateway is that of the router, or nil.
 	gateway *holdfastv1.Gateway
 	// ports has one more element than the tenant's nominal size. An index fixes
@@ -28,6 +29,9 @@ type tenant struct {
 }
 
 const noIndex = -1
+
+// firstHost is the host number of the first port of a network.
+const firstHost = 10
 
 type port struct {
 	serial     uint32 // Unique among all ports ever created. It gives the ID and the MAC.
@@ -83,7 +87,7 @@ func (t *tenant) getPortID(index int) string {
 func (t *tenant) appendInitial(operations []*holdfastv1.Operation) []*holdfastv1.Operation {
 	for network := range t.networkCount {
 		operations = append(operations, newPut(&holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: &holdfastv1.Network{
-			Id: t.formatID("net", network), Tenant: t.id, Cidrs: []string{formatAddress(network, 0) + "/16"}, Dhcp: t.newDHCP(network),
+			Id: t.formatID("net", network), Tenant: t.id, Cidrs: t.listCIDRs(network), Dhcp: t.newDHCP(network),
 		}}}))
 	}
 	if t.networkCount > 1 {
@@ -99,6 +103,7 @@ func (t *tenant) appendInitial(operations []*holdfastv1.Operation) []*holdfastv1
 		newRulePut(&holdfastv1.SecurityRule{Id: t.id + "-ping", SecurityGroup: group, Direction: "ingress", Protocol: "icmp", RemoteGroup: t.getAdminGroup()}),
 		newRulePut(&holdfastv1.SecurityRule{Id: t.id + "-out", SecurityGroup: group, Direction: "egress", Protocol: "any", RemoteCidr: "0.0.0.0/0"}),
 	)
+	operations = t.appendIPv6Rules(operations)
 	for index := range t.ports {
 		if index != t.absentPortIndex {
 			operations = append(operations, t.newPortPut(index))
@@ -108,7 +113,6 @@ func (t *tenant) appendInitial(operations []*holdfastv1.Operation) []*holdfastv1
 }
 
 func (t *tenant) formatPortIP(index int) string {
-	const firstHost = 10
 	return formatAddress(index%t.networkCount, firstHost+index/t.networkCount)
 }
 
@@ -122,7 +126,7 @@ func (t *tenant) newPortPut(index int) *holdfastv1.Operation {
 		Id:             t.getPortID(index),
 		Network:        t.formatID("net", index%t.networkCount),
 		Mac:            (portMACPrefix | entry.MAC(t.ports[index].serial)).String(),
-		Ips:            []string{t.formatPortIP(index)},
+		Ips:            t.listPortIPs(index),
 		Hypervisor:     FormatHypervisor(int(t.ports[index].hypervisor)),
 		SecurityGroups: groups,
 
@@ -142,5 +146,6 @@ func (t *tenant) newRouterPut() *holdfastv1.Operation {
 			Network: t.formatID("net", network), Ip: formatAddress(network, 1), Mac: (routerMACPrefix | entry.MAC(network)).String(),
 		})
 	}
+	t.addIPv6Interfaces(router)
 	return newPut(&holdfastv1.Resource{Kind: &holdfastv1.Resource_Router{Router: router}})
 }
