@@ -109,6 +109,8 @@ type Status struct {
 	// SwitchError is the last failure to write, while the table is behind the input.
 	SwitchError string
 	Switch      vswitch.State
+	// PendingEntryCount is the number of changes up to the version of Switch that still wait for a slice.
+	PendingEntryCount uint64
 }
 
 // Agent is one hypervisor's agent.
@@ -204,6 +206,7 @@ func (a *Agent) GetStatus() Status {
 	status := a.status
 	a.statusMutex.Unlock()
 	status.Hypervisor, status.Switch = a.config.Hypervisor, a.config.Switch.GetState()
+	status.PendingEntryCount = uint64(a.table.slices.pendingCount.Load())
 	status.HoldReason, status.SwitchError = a.table.getAlarms()
 	status.BackupDeltas = a.table.backupDeltaCount.Load()
 	return status

@@ -20,6 +20,7 @@ type SwitchReport struct {
 	Deletes         uint64   `json:"deletes"`
 	IdenticalWrites uint64   `json:"identical_writes"`
 	RejectedBatches uint64   `json:"rejected_batches"`
+	PendingEntries  uint64   `json:"pending_entries,omitempty"`
 	HoldReason      string   `json:"hold_reason,omitempty"`
 	SwitchError     string   `json:"switch_error,omitempty"`
 	Problems        []string `json:"problems,omitempty"`
@@ -37,7 +38,7 @@ func NewInspectionHandler(getAgents func() []*Agent, getDroppedLogCount func() u
 			reports = append(reports, SwitchReport{
 				Hypervisor: status.Hypervisor, Master: status.Master, Epoch: state.Fence.Epoch, Version: state.Fence.Version,
 				FlowCount: state.FlowCount, Adds: state.Writes.Adds, Modifies: state.Writes.Modifies, Deletes: state.Writes.Deletes,
-				IdenticalWrites: state.IdenticalWrites, RejectedBatches: state.RejectedBatches,
+				IdenticalWrites: state.IdenticalWrites, RejectedBatches: state.RejectedBatches, PendingEntries: status.PendingEntryCount,
 				HoldReason: status.HoldReason, SwitchError: status.SwitchError, Problems: listProblemMessages(agent.table.getHealth()),
 			})
 		}

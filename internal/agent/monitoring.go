@@ -85,6 +85,7 @@ func (getAgents agentCollector) Collect(output chan<- prometheus.Metric) {
 		add(gauge, "held", "Whether the agent holds its table until it is adopted.", flagValues[status.HoldReason != ""])
 		add(gauge, "switch_error", "Whether the last write to the switch has failed.", flagValues[status.SwitchError != ""])
 		add(gauge, "version", "The intent version of the switch's table.", status.Switch.Fence.Version)
+		add(gauge, "pending_entries", "Changes of a large view that wait for a slice.", status.PendingEntryCount)
 		add(gauge, "flows", "Flows in the switch's table.", status.Switch.FlowCount)
 		add(gauge, "certificate_expiry_timestamp_seconds", "When the agent's certificate or its CA expires.", uint64(a.config.Credentials.GetExpiry().NotAfter.Unix()))
 		add(counter, "switch_writes_total", "Flow adds, modifies and deletes.", countWrites(status.Switch))

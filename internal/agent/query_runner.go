@@ -53,6 +53,7 @@ func (r *queryRunner) readTable(ctx context.Context) ([]string, error) {
 		return nil, ctx.Err()
 	}
 	defer releaseSlot()
+	r.table.waitForSlices()
 	return r.table.target.ListFlows()
 }
 
@@ -73,6 +74,7 @@ func (r *queryRunner) runQuery(ctx context.Context, query *protocol.Query) *prot
 	replies := make(chan *protocol.Reply, 1)
 	r.background.Go(func() {
 		defer releaseSlot()
+		r.table.waitForSlices()
 		replies <- r.listFlows(query)
 	})
 	select {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/agent/slicing"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -23,8 +24,9 @@ type sliceState struct {
 	scheduler slicing.Scheduler
 	fence     vswitch.Fence
 	// signal wakes the writer for the next slice.
-	signal        chan struct{}
-	isPending     atomic.Bool
+	signal chan struct{}
+	// These include the write in progress. pendingCount is at least 1 while a view is pending.
+	pendingCount  atomic.Int64
 	inactiveSlots atomic.Pointer[[]uint16]
 	// reportActivation follows each change of inactiveSlots that drops a slot. It must not block.
 	reportActivation func()
@@ -65,8 +67,10 @@ func (t *table) deferLargeViews(next *write) {
 	t.slices.scheduler.Defer(&records, t.input.Select)
 	next.setRecords(&records)
 	// A Probe with the version of next must already name the ports that it leaves inactive.
-	slots := slices.Concat(t.slices.getInactiveSlots(), t.slices.scheduler.ListInactiveSlots())
-	t.slices.inactiveSlots.Store(&slots)
+	if reported, slots := t.slices.getInactiveSlots(), t.slices.scheduler.ListInactiveSlots(); !slices.Equal(reported, slots) {
+		t.slices.inactiveSlots.Store(new(slices.Compact(slices.Sorted(slices.Values(slices.Concat(reported, slots))))))
+	}
+	t.slices.pendingCount.Store(max(t.slices.pendingCount.Load(), int64(t.slices.scheduler.CountPendingRecords())))
 }
 
 func (w *write) setRecords(records *slicing.Write) {
@@ -80,16 +84,23 @@ func (t *table) continueSlices(err error) {
 	if err != nil {
 		return // The retry writes the whole table.
 	}
-	isPending := t.slices.scheduler.IsPending()
-	if t.slices.isPending.Store(isPending); isPending {
+	pendingCount := 0
+	if t.slices.scheduler.IsPending() {
+		pendingCount = max(1, t.slices.scheduler.CountPendingRecords())
 		wait.Signal(t.slices.signal)
 	}
-	if reported := t.slices.getInactiveSlots(); len(reported) > 0 {
-		slots := t.slices.scheduler.ListInactiveSlots()
-		t.slices.inactiveSlots.Store(&slots)
-		if slices.ContainsFunc(reported, func(slot uint16) bool { return !slices.Contains(slots, slot) }) {
-			t.slices.reportActivation()
-		}
+	t.slices.pendingCount.Store(int64(pendingCount))
+	if slots := t.slices.scheduler.ListInactiveSlots(); len(slots) < len(t.slices.getInactiveSlots()) {
+		t.slices.inactiveSlots.Store(new(slots))
+		t.slices.reportActivation()
+	}
+}
+
+// waitForSlices lets a listing show a whole table, unless further views keep entering or the agent has no master.
+func (t *table) waitForSlices() {
+	const pollInterval, timeout = 5 * time.Millisecond, time.Second
+	for deadline := time.Now().Add(timeout); t.slices.pendingCount.Load() > 0 && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
 	}
 }
 

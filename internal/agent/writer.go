@@ -167,7 +167,7 @@ func (t *table) flushAndUnlock(isRetry bool) (difference vswitch.Difference) {
 func (t *table) repair() {
 	t.mutex.Lock()
 	// These explain a difference: an interface that was plugged or unplugged, and input that has not been written.
-	isExpected := t.bindings != nil && !maps.Equal(t.bindings, t.target.GetBindings()) || t.pending != nil || t.switchError.Load() != nil || t.slices.isPending.Load()
+	isExpected := t.bindings != nil && !maps.Equal(t.bindings, t.target.GetBindings()) || t.pending != nil || t.switchError.Load() != nil || t.slices.pendingCount.Load() > 0
 	t.mutex.Unlock()
 	t.needsSynchronize.Store(true)
 	if difference := t.flush(true); difference != (vswitch.Difference{}) && t.switchError.Load() == nil {

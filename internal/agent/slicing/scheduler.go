@@ -7,6 +7,7 @@ package slicing
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -38,12 +39,16 @@ type Scheduler struct {
 	views       []*pendingView
 	byPartition map[entry.PartitionID]*pendingView
 	lastID      uint32
-	// inactivePorts is indexed by slot.
-	inactivePorts map[uint16]inactivePort
+	inactive    []*portClass
+	// inactiveSlots is never modified in place.
+	inactiveSlots []uint16
 }
 
-type inactivePort struct {
-	record  entry.Record
+// portClass is the new ports that have the same network and groups.
+type portClass struct {
+	// records has their entry.PortNetwork.
+	records []entry.Record
+	reached partitionSet
 	awaited []*pendingView
 }
 
@@ -54,8 +59,16 @@ func (s *Scheduler) isLarge(recordCount int) bool { return recordCount > 2*s.get
 // IsPending reports whether TakeSlice has a write.
 func (s *Scheduler) IsPending() bool { return len(s.views) > 0 }
 
-// ListInactiveSlots returns the slots of the ports that wait for a slice, in ascending order.
-func (s *Scheduler) ListInactiveSlots() []uint16 { return slices.Sorted(maps.Keys(s.inactivePorts)) }
+// ListInactiveSlots returns the slots of the ports that wait for a slice, in ascending order. The caller must not modify them.
+func (s *Scheduler) ListInactiveSlots() []uint16 { return s.inactiveSlots }
+
+// CountPendingRecords returns the number of changes that wait for a slice. Some may cancel each other.
+func (s *Scheduler) CountPendingRecords() (recordCount int) {
+	for _, view := range s.views {
+		recordCount += view.recordCount
+	}
+	return recordCount
+}
 
 // Reset forgets all that is pending, for a caller that writes the whole table.
 func (s *Scheduler) Reset() { *s = Scheduler{SliceSize: s.SliceSize, lastID: s.lastID} }
@@ -86,16 +99,13 @@ func (s *Scheduler) plan(next *Write, selectInput Selector) {
 	newPorts, input := s.takeNewPorts(next), readGraph(selectInput, relevant)
 	urgent, awaited := s.findCollisions(next), partitionSet{}
 	input.addPublicNetworks(urgent)
-	reached := make(map[uint16]partitionSet, len(newPorts))
-	for slot := range input.roots {
-		if _, isNew := newPorts[slot]; isNew {
-			reached[slot] = input.addReached(partitionSet{}, slot)
-			maps.Copy(awaited, reached[slot])
-		}
+	s.inactive = classifyPorts(newPorts, input)
+	for _, class := range s.inactive {
+		maps.Copy(awaited, class.reached)
 	}
 	active := partitionSet{}
 	for slot := range input.roots {
-		if reached[slot] == nil {
+		if _, isNew := newPorts[slot]; !isNew {
 			input.addReached(active, slot)
 		}
 	}
@@ -112,32 +122,59 @@ func (s *Scheduler) plan(next *Write, selectInput Selector) {
 		}
 	}
 
-	s.inactivePorts = map[uint16]inactivePort{}
-	slots := slices.Sorted(maps.Keys(newPorts))
-	for _, slot := range slots {
-		s.openView(next, counts, func(id entry.PartitionID) bool { return reached[slot][id] })
+	for _, class := range s.inactive {
+		s.openView(next, counts, maps.Keys(class.reached))
 	}
-	s.openView(next, counts, func(id entry.PartitionID) bool { return !awaited[id] })
-	for _, slot := range slots {
-		port := inactivePort{record: newPorts[slot]}
-		for id := range reached[slot] {
-			if view := s.byPartition[id]; view != nil && !slices.Contains(port.awaited, view) {
-				port.awaited = append(port.awaited, view)
+	maps.DeleteFunc(counts, func(id entry.PartitionID, _ int) bool { return awaited[id] })
+	s.openView(next, counts, maps.Keys(counts))
+	for _, class := range s.inactive {
+		for id := range class.reached {
+			if view := s.byPartition[id]; view != nil && !slices.Contains(class.awaited, view) {
+				class.awaited = append(class.awaited, view)
 			}
 		}
-		if len(port.awaited) > 0 {
-			s.inactivePorts[slot] = port
-		} else {
-			next.Added = append(next.Added, port.record)
-		}
+		class.reached = nil
 	}
+	s.activatePorts(next)
+}
+
+func classifyPorts(newPorts map[uint16]entry.Record, input *graph) (classes []*portClass) {
+	byRoots := map[string]*portClass{}
+	for _, slot := range slices.Sorted(maps.Keys(newPorts)) {
+		slices.Sort(input.roots[slot])
+		key := fmt.Sprint(input.roots[slot])
+		if byRoots[key] == nil {
+			byRoots[key] = &portClass{reached: input.addReached(partitionSet{}, slot)}
+			classes = append(classes, byRoots[key])
+		}
+		byRoots[key].records = append(byRoots[key].records, newPorts[slot])
+	}
+	return classes
+}
+
+// activatePorts adds to next the ports that wait for no view.
+func (s *Scheduler) activatePorts(next *Write) {
+	s.inactiveSlots = nil
+	s.inactive = slices.DeleteFunc(s.inactive, func(class *portClass) bool {
+		if len(class.awaited) == 0 {
+			next.Added = append(next.Added, class.records...)
+			return true
+		}
+		for _, record := range class.records {
+			s.inactiveSlots = append(s.inactiveSlots, record.PortNetwork().Slot)
+		}
+		return false
+	})
+	slices.Sort(s.inactiveSlots)
 }
 
 // takeNewPorts returns the entry.PortNetwork of each port that the switch lacks, by slot, and removes those from next.
 func (s *Scheduler) takeNewPorts(next *Write) map[uint16]entry.Record {
 	newPorts, isReplaced := map[uint16]entry.Record{}, map[uint16]bool{}
-	for slot, port := range s.inactivePorts {
-		newPorts[slot] = port.record
+	for _, class := range s.inactive {
+		for _, record := range class.records {
+			newPorts[record.PortNetwork().Slot] = record
+		}
 	}
 	next.Removed = slices.DeleteFunc(next.Removed, func(record entry.Record) bool {
 		if record.Kind() != entry.KindPortNetwork {
@@ -207,12 +244,12 @@ func splitRuns(records []entry.Record) iter.Seq[[]entry.Record] {
 	}
 }
 
-// openView makes the selected partitions of counts a pending view, if they have enough records, and then deletes them from counts.
-func (s *Scheduler) openView(next *Write, counts map[entry.PartitionID]int, isSelected func(entry.PartitionID) bool) {
+// openView makes those of candidates that counts has a pending view, if they have enough records, and then deletes them from counts.
+func (s *Scheduler) openView(next *Write, counts map[entry.PartitionID]int, candidates iter.Seq[entry.PartitionID]) {
 	var partitions []entry.PartitionID
 	recordCount := 0
-	for id, count := range counts {
-		if isSelected(id) {
+	for id := range candidates {
+		if count, found := counts[id]; found {
 			partitions, recordCount = append(partitions, id), recordCount+count
 		}
 	}
@@ -267,8 +304,8 @@ func (s *Scheduler) TakeSlice(next *Write) {
 	for _, view := range s.views {
 		isUnawaited[view] = 1
 	}
-	for _, port := range s.inactivePorts {
-		for _, view := range port.awaited {
+	for _, class := range s.inactive {
+		for _, view := range class.awaited {
 			isUnawaited[view] = 0
 		}
 	}
@@ -285,12 +322,8 @@ func (s *Scheduler) TakeSlice(next *Write) {
 		return
 	}
 	s.closeView(view, next)
-	for slot, port := range s.inactivePorts {
-		port.awaited = slices.DeleteFunc(port.awaited, func(other *pendingView) bool { return other == view })
-		s.inactivePorts[slot] = port
-		if len(port.awaited) == 0 {
-			next.Added = append(next.Added, port.record)
-			delete(s.inactivePorts, slot)
-		}
+	for _, class := range s.inactive {
+		class.awaited = slices.DeleteFunc(class.awaited, func(other *pendingView) bool { return other == view })
 	}
+	s.activatePorts(next)
 }

@@ -225,7 +225,7 @@ func (s *server) getProgress(struct{}) (Progress, error) {
 		}
 		progress.Snapshots.add(host.getSnapshotTotals())
 		state := host.recorder.GetState()
-		progress.MinVersion = min(progress.MinVersion, state.Fence.Version)
+		progress.MinVersion = min(progress.MinVersion, host.recorder.GetCompleteVersion())
 		progress.FlowCount += state.FlowCount
 		progress.WriteCount += state.Writes.Adds + state.Writes.Modifies + state.Writes.Deletes + state.IdenticalWrites
 	}

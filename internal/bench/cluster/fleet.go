@@ -45,7 +45,7 @@ func (f *Fleet) WaitForVersion(ctx context.Context, version uint64) error {
 		}
 		switches, err := f.ListSwitches(ctx)
 		for _, state := range switches {
-			if state.Master == "" || state.Version < version {
+			if state.Master == "" || state.Version < version || state.PendingEntries > 0 {
 				return fmt.Errorf("%s has master %q and version %d, expected version %d", state.Hypervisor, state.Master, state.Version, version)
 			}
 		}

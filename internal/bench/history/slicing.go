@@ -27,6 +27,13 @@ func (v *openViews) addBatch(batch *vswitch.Batch) (slicing vswitch.Slicing, por
 	return batch.Slicing, portWriteCount
 }
 
+// GetCompleteVersion returns the switch's version, or the one before it while a view is pending.
+func (r *Recorder) GetCompleteVersion() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.previous.Fence.Version - uint64(min(1, len(r.views)))
+}
+
 func (v *openViews) closeAll() (slicing vswitch.Slicing) {
 	slicing.Closed, *v = *v, nil
 	return slicing
