@@ -151,8 +151,12 @@ func newKeptSourceRule(network, correctedFlag uint64, conditions ...Match) Rule 
 
 func appendLocalAddress(flows []Flow, address entry.LocalAddress) []Flow {
 	network, ip, owner := uint64(address.Network), uint64(address.IP), uint64(address.Owner)
-	return append(appendResolution(flows, address.Network, entry.Neighbor{IP: address.IP, MAC: address.MAC, Role: entry.RoleBound}),
-		newFlow(shapeLocalOwner, network, ip, owner), newFlow(shapeLocalSourceOwner, network, ip, owner), newFlow(shapeLocalSender, network, ip, 0), newFlow(shapeLocalPeer, network, ip, 0))
+	flows = append(appendResolution(flows, address.Network, entry.Neighbor{IP: address.IP, MAC: address.MAC, Role: entry.RoleBound}),
+		newFlow(shapeLocalOwner, network, ip, owner), newFlow(shapeLocalSourceOwner, network, ip, owner), newFlow(shapeLocalPeer, network, ip, 0))
+	if address.MAC == entry.GetFloatingMAC(address.IP) {
+		return flows // It is a gateway's, which has shapeFloatingSender.
+	}
+	return append(flows, newFlow(shapeLocalSender, network, ip, 0))
 }
 
 // compileLink returns the flows of an entry.GuestRoute with IsLink.
