@@ -21,7 +21,7 @@ const (
 type statistics struct {
 	deliveredCount, droppedCount, undeterminedCount int
 	// The others are parts of deliveredCount.
-	statefulCount, fragmentedCount, duringChangeCount, inboundCount, outboundCount int
+	statefulCount, fragmentedCount, duringChangeCount, inboundCount, outboundCount, translatedCount int
 }
 
 // checker sends probes and compares what all interfaces receive with the oracle's predictions.
@@ -134,6 +134,9 @@ func (c *checker) countPrediction(p packet, expected prediction) (outcome string
 	}
 	if slices.Contains(floatingAddresses, p.server.Addr()) {
 		c.inboundCount++
+	}
+	if slices.Contains(gatewayAddresses, p.server.Addr()) {
+		c.translatedCount++
 	}
 	if expected.deliveries[0].index == uplinkIndex {
 		c.outboundCount++

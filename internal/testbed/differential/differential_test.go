@@ -62,7 +62,7 @@ func runSeed(t *testing.T, seed uint64, featureVersion uint32) {
 	r := &run{
 		checker: &checker{fabric: s.fabric, permitted: map[delivery]int{}, sent: map[uint16]sentProbe{},
 			oracle: &oracle{worlds: []world{empty}, connections: map[connectionKey]connectionState{},
-				announcements: map[delivery]bool{}, abandonedHandshakes: map[connectionKey]bool{}, isUserspace: s.fabric.isUserspace()}},
+				announcements: map[delivery]bool{}, abandonedHandshakes: map[connectionKey]bool{}, translations: map[tuple]verdict{}, isUserspace: s.fabric.isUserspace()}},
 		site:      s,
 		generator: &generator{world: empty.clone(), random: rand.New(rand.NewPCG(seed, 1))},
 		traffic:   &traffic{random: rand.New(rand.NewPCG(seed, 2)), isUserspace: s.fabric.isUserspace()},
@@ -106,6 +106,9 @@ func runSeed(t *testing.T, seed uint64, featureVersion uint32) {
 	for attempt := 0; attempt < 10 && r.inboundCount+r.outboundCount == 0; attempt++ {
 		r.changeWorld("reachable floating IP", r.generator.admitFloatingTraffic(), withoutFault)
 		r.checkRound()
+	}
+	if featureVersion >= intent.FeatureVersion5 {
+		r.checkGateways()
 	}
 
 	t.Logf("%+v", r.statistics)

@@ -59,6 +59,9 @@ func (w world) findFloatingIP(network string, address netip.Addr) netip.Addr {
 
 // findInboundPath is listPaths for a packet from uplink, while nothing changes.
 func (w world) findInboundPath(uplink vif, p packet) path {
+	if router := w.findGatewayRouter(p.destinationMAC); router != nil {
+		return w.findGatewayPath(router, uplink, p)
+	}
 	port := w.ports[w.floatingIPs[p.server.Addr().String()].GetPort()]
 	router, gateway := w.findGateway(port.GetNetwork())
 	isInside := slices.ContainsFunc(router.GetInterfaces(), func(other *holdfastv1.RouterInterface) bool { return w.containsAddress(other.Network, p.client.Addr()) })

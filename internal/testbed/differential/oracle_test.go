@@ -81,6 +81,8 @@ type oracle struct {
 	abandonedHandshakes map[connectionKey]bool
 	// movedConnections has the states from before a move without a migration target.
 	movedConnections map[connectionKey][]movedConnection
+	// translations says whether a gateway has each connection, as the outside sees it.
+	translations map[tuple]verdict
 	// announcements may arrive at any time after the change that has caused them.
 	announcements map[delivery]bool
 	// isUserspace selects which of the datapaths' limits in docs/internals/pipeline.md apply.
@@ -270,7 +272,7 @@ func (o *oracle) predict(v vif, p packet) (result prediction) {
 	if only.receiver.index == uplinkIndex && o.mayExceedMeter(only.sender.tenant) {
 		outcome.mayDrop = true
 	}
-	outcome = o.passPort(only.receiver, false, only.delivered, outcome)
+	outcome = o.passPort(only.receiver, false, only.delivered, o.passGateway(p, only, outcome))
 	if !outcome.mayPass {
 		return prediction{}
 	}

@@ -73,6 +73,9 @@ func (w world) routePacket(network string, p packet) (string, packet) {
 		p.client, p.sourceMAC, p.destinationMAC, p.ttl = netip.AddrPortFrom(floatingIP, p.client.Port()), getFloatingMAC(floatingIP), getMAC(uplinkGateway), p.ttl-1
 		return providerNetwork, p
 	}
+	if router.Gateway != nil && longestLength < 0 && p.ttl > 1 {
+		return providerNetwork, leaveGateway(router, p)
+	}
 	for _, gateway := range router.Interfaces {
 		if p.ttl > 1 && w.containsAddress(gateway.Network, nextHop) {
 			p.sourceMAC, p.destinationMAC, p.ttl = gateway.Mac, w.findNeighbor(gateway.Network, nextHop), p.ttl-1
@@ -130,6 +133,9 @@ func listPaths(worlds []world, v vif, p packet) (paths []path) {
 				}
 				if network == providerNetwork {
 					found.receiver = endpoint{vif: vif{v.hostIndex, uplinkIndex}, isUnfiltered: true}
+					if router := routing.findGatewayRouter(routed.sourceMAC); router != nil {
+						found.receiver.vif = getGatewayUplink(router)
+					}
 				}
 				if found.receiver != (endpoint{}) {
 					found.delivered = routed
