@@ -27,7 +27,7 @@ Neutron's callbacks miss writes: the `routerports` row is committed without one,
 | Question | Decision |
 |---|---|
 | The IPv6 rules that Neutron adds to a new group | Kept in Neutron and not written. A rule only admits, so omitting one widens nothing. Removing them would leave every old group without IPv6 egress once IPv6 exists. A rule that a caller asks for is rejected. |
-| The external gateway, without which Neutron associates no floating IP | Accepted with `enable_snat` false, which the API shows, and a port that stays `DOWN`. An explicit `true` is rejected before the first of Neutron's several transactions. |
+| The hypervisors of an external gateway | Those that report the bridge mapping, by rendezvous hashing, so the choice needs no state and `diff` can check it. A least-loaded scheduler would need a table of assignments and a rebalancing step. An unconnected agent keeps its rows, because liveness must not change the intent. |
 | Address groups | Meant to be hidden, but Neutron 21 then fails every rule creation with a `KeyError`. They are visible, and a rule that uses one is rejected. |
 | A request without a majority | Saved and queued, because refusing all would also block Nova's deletions and the cleanup of Neutron's own multi-step calls. Changes of rules and memberships get 503, because they have no status, and a success would suggest that access has been cut. |
 | A hypervisor's tunnel IP | The source address of the agent's connection is wrong wherever management and tunnels have separate networks. The agent reports `--tunnel-ip`, and the driver registers it, so an agent still cannot write intent. |

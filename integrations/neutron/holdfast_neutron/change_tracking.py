@@ -85,6 +85,8 @@ class TransactionChanges:
     access_changed: set[Key] = field(default_factory=set)
     # The networks whose admin_state_up changed.
     toggled_network_ids: set[str] = field(default_factory=set)
+    # The addresses of the deleted pairs, whose floating IPs may have lost their last port.
+    released_addresses: set[str] = field(default_factory=set)
 
 
 def install_hooks() -> None:
@@ -122,6 +124,8 @@ def record_flushed_rows(session: Session, _flush_context: Any) -> None:
         record_row(row, source, key, is_deleted=True)
         if source.id_column == "id":
             get_changes(session).deleted.add(key)
+        elif row.__table__ is reader.pairs:
+            get_changes(session).released_addresses.add(str(row.ip_address).removesuffix("/32"))
     for row, source, key in iterate_tracked_rows(session.dirty):
         state = sa.inspect(row)
         columns = {name for name in state.mapper.column_attrs.keys() if state.attrs[name].history.has_changes()}  # noqa: SIM118
@@ -162,7 +166,10 @@ def submit_changes(session: Session) -> None:
     changed |= create_keys(
         SECURITY_GROUP, reader.fetch_ids(connection, reader.FOREIGN_GROUPS_OF_RULES, validated_ids[SECURITY_RULE])
     )
-    changed |= create_keys(ROUTER, reader.fetch_ids(connection, reader.ROUTERS_OF_NETWORKS, changes.toggled_network_ids))
+    for statement in (reader.ROUTERS_OF_NETWORKS, reader.GATEWAY_ROUTERS_OF_NETWORKS):
+        changed |= create_keys(ROUTER, reader.fetch_ids(connection, statement, changes.toggled_network_ids))
+    floating_ip_ids = reader.fetch_ids(connection, reader.FLOATING_IPS_OF_ADDRESSES, changes.released_addresses)
+    changes.status_changed |= create_keys(FLOATING_IP, floating_ip_ids)
     change_queue.add_keys(connection, change_queue.INTENT, changed)
     change_queue.add_keys(connection, change_queue.STATUS, changes.status_changed - changed)
 

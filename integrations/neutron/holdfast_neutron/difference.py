@@ -9,7 +9,7 @@ from holdfast_neutron.kinds import KINDS, SECURITY_GROUP, Key
 OWNER_LABEL = "neutron"
 # For these, 0 differs from an omitted field.
 OPTIONAL_FIELDS = frozenset({"icmp_type", "icmp_code"})
-ORDERED_FIELDS = frozenset({"dns_servers"})
+ORDERED_FIELDS = frozenset({"dns_servers", "hypervisors"})
 
 
 class Difference(NamedTuple):

@@ -3,7 +3,7 @@
 import sqlalchemy as sa
 from oslo_log import log
 
-from holdfast_neutron import change_queue, kinds, reader, tables
+from holdfast_neutron import change_queue, gateway_hosts, kinds, reader, tables
 from holdfast_neutron.client import JSON, RejectedError
 from holdfast_neutron.deployment import Deployment
 from holdfast_neutron.difference import is_owned
@@ -35,13 +35,15 @@ class HypervisorRegistrar:
         client = self._deployment.client
         pages = client.list_pages(HYPERVISOR)
         resources = {resource[HYPERVISOR]["id"]: resource for page in pages for resource in page.get("resources", [])}
-        ids = set(resources)
-        for agent in client.list_agents():
+        hypervisors = {hypervisor_id: resource[HYPERVISOR] for hypervisor_id, resource in resources.items()}
+        agents = client.list_agents()
+        for agent in agents:
             hypervisor_id = agent["hypervisor"]
             operation = plan_registration(agent, resources.get(hypervisor_id), self._deployment.owner_labels)
             if operation and self._register_hypervisor(hypervisor_id, operation):
-                ids.add(hypervisor_id)
-        self._store_ids(ids)
+                hypervisors[hypervisor_id] = operation["put"][HYPERVISOR]
+        self._store_gateway_hosts(hypervisors, agents)
+        self._store_ids(set(hypervisors))
 
     def _register_hypervisor(self, hypervisor_id: str, operation: JSON) -> bool:
         try:
@@ -64,3 +66,16 @@ class HypervisorRegistrar:
                 connection.execute(table.insert(), [{"id": hypervisor_id} for hypervisor_id in added_ids])
             port_ids = reader.fetch_ids(connection, reader.PORTS_OF_HOSTS, removed_ids | added_ids)
             change_queue.add_keys(connection, change_queue.INTENT, kinds.create_keys(kinds.PORT, port_ids))
+
+    def _store_gateway_hosts(self, hypervisors: dict[str, JSON], agents: list[JSON]) -> None:
+        table = tables.gateway_hosts
+        with self._deployment.engine.begin() as connection:
+            stored = {gateway_hosts.GatewayHost(*row) for row in connection.execute(sa.select(table))}
+            hosts = gateway_hosts.select_hosts(hypervisors, agents, stored)
+            if removed := stored - hosts:
+                connection.execute(table.delete().where(sa.tuple_(*table.c).in_([tuple(host) for host in removed])))
+            if added := hosts - stored:
+                connection.execute(table.insert(), [host._asdict() for host in added])
+            names = {host.physical_network for host in removed | added}
+            router_ids = reader.fetch_ids(connection, reader.GATEWAY_ROUTERS_OF_PHYSICAL_NETWORKS, names)
+            change_queue.add_keys(connection, change_queue.INTENT, kinds.create_keys(kinds.ROUTER, router_ids))

@@ -16,7 +16,8 @@ from neutron_lib import constants
 from sqlalchemy.engine import Connection
 
 from holdfast_neutron import config, records
-from holdfast_neutron.tables import hypervisors
+from holdfast_neutron.gateway_hosts import choose_candidates
+from holdfast_neutron.tables import gateway_hosts, hypervisors
 
 TABLES = head.get_metadata().tables
 networks, subnets, segments = TABLES["networks"], TABLES["subnets"], TABLES["networksegments"]
@@ -33,6 +34,7 @@ IDS = sa.bindparam("ids", expanding=True)
 IS_INTERFACE = ports.c.device_owner == constants.DEVICE_OWNER_ROUTER_INTF
 IS_ENABLED = sa.and_(ports.c.admin_state_up, networks.c.admin_state_up)
 PORTS_WITH_NETWORKS = ports.join(networks, networks.c.id == ports.c.network_id)
+GATEWAY_PORTS = routers.join(ports, ports.c.id == routers.c.gw_port_id)
 
 
 def select_columns(table: Any, names: str, *further_columns: Any) -> Any:
@@ -188,10 +190,38 @@ INTERFACE_ROWS = (
     .order_by(ports.c.standard_attr_id)
 )
 ROUTE_ROWS = select_columns(router_routes, "router_id destination nexthop").where(router_routes.c.router_id.in_(IDS))
+GATEWAY_ROWS = (
+    sa.select(routers.c.id, segments.c.physical_network, ports.c.id, ports.c.network_id, ports.c.status, IS_ENABLED)
+    .select_from(GATEWAY_PORTS.join(networks, networks.c.id == ports.c.network_id).outerjoin(segments))
+    .where(routers.c.id.in_(IDS))
+)
+GATEWAY_HOST_ROWS = sa.select(gateway_hosts).where(gateway_hosts.c.physical_network.in_(IDS))
+
+
+def load_gateways(connection: Connection, ids: Collection[str]) -> dict[str, records.Gateway]:
+    """ids and the keys of the result are those of routers."""
+    rows = fetch_rows(connection, GATEWAY_ROWS, ids)
+    hosts, cidrs = defaultdict(list), defaultdict(list)
+    for physical_network, hypervisor in fetch_rows(connection, GATEWAY_HOST_ROWS, {row[1] for row in rows}):
+        hosts[physical_network].append(hypervisor)
+    for row in fetch_rows(connection, SUBNET_ROWS, {row.network_id for row in rows}):
+        cidrs[row.network_id].append(row.cidr)
+    result, gateways_by_port = {}, {}
+    for router_id, physical_network, *values in rows:
+        gateway = result[router_id] = gateways_by_port[values[0]] = records.Gateway(*values)
+        gateway.cidrs, gateway.hypervisors = cidrs[gateway.network_id], choose_candidates(router_id, hosts[physical_network])
+    for port_id, ip_address in fetch_rows(connection, ALLOCATION_ROWS, gateways_by_port):
+        gateways_by_port[port_id].ip_addresses.append(ip_address)
+    return result
 
 
 def load_routers(connection: Connection, ids: Collection[str]) -> dict[str, records.Router]:
-    result = {row[0]: records.Router(*row) for row in fetch_rows(connection, ROUTER_ROWS, ids)}
+    rows = fetch_rows(connection, ROUTER_ROWS, ids)
+    gateways = load_gateways(connection, [row.id for row in rows if row.gw_port_id])
+    result = {
+        row.id: records.Router(row.id, row.project_id, row.status, row.admin_state_up, gateways.get(row.id), row.enable_snat)
+        for row in rows
+    }
     for router_id, *values in fetch_rows(connection, INTERFACE_ROWS, result):
         result[router_id].interfaces.append(records.RouterInterface(*values))
     for router_id, *values in fetch_rows(connection, ROUTE_ROWS, result):
@@ -214,10 +244,40 @@ FLOATING_IP_ROWS = (
     .outerjoin(routers, routers.c.id == floating_ips.c.router_id)
     .where(floating_ips.c.id.in_(IDS))
 )
+# Each port with a /32 pair, and the floating IPs on that address of its network.
+PAIRS_WITH_FLOATING_IPS = (
+    pairs.join(ports)
+    .join(
+        allocations,
+        sa.and_(
+            allocations.c.network_id == ports.c.network_id,
+            allocations.c.ip_address == sa.func.replace(pairs.c.ip_address, "/32", ""),
+        ),
+    )
+    .join(
+        floating_ips,
+        sa.and_(
+            floating_ips.c.fixed_port_id == allocations.c.port_id, floating_ips.c.fixed_ip_address == allocations.c.ip_address
+        ),
+    )
+)
+ACTIVE_VIRTUAL_FLOATING_IPS = (
+    sa.select(floating_ips.c.id)
+    .select_from(PAIRS_WITH_FLOATING_IPS)
+    .where(
+        floating_ips.c.id.in_(IDS),
+        ports.c.status == constants.ACTIVE,
+        ~sa.exists().where(bindings.c.port_id == floating_ips.c.fixed_port_id, bindings.c.host != ""),
+    )
+)
 
 
 def load_floating_ips(connection: Connection, ids: Collection[str]) -> dict[str, records.FloatingIP]:
-    return {row[0]: records.FloatingIP(*row) for row in fetch_rows(connection, FLOATING_IP_ROWS, ids)}
+    result = {row[0]: records.FloatingIP(*row) for row in fetch_rows(connection, FLOATING_IP_ROWS, ids)}
+    inactive_ids = [record.id for record in result.values() if record.port_status not in (None, constants.ACTIVE)]
+    for floating_ip_id in fetch_ids(connection, ACTIVE_VIRTUAL_FLOATING_IPS, inactive_ids):
+        result[floating_ip_id].port_status = constants.ACTIVE
+    return result
 
 
 # Statements for fetch_ids.
@@ -229,6 +289,14 @@ ROUTERS_OF_NETWORKS = (
     sa.select(router_ports.c.router_id).select_from(router_ports.join(ports)).where(ports.c.network_id.in_(IDS), IS_INTERFACE)
 )
 FLOATING_IPS_OF_PORTS = sa.select(floating_ips.c.id).where(floating_ips.c.fixed_port_id.in_(IDS))
+FLOATING_IPS_OF_PAIRS = sa.select(floating_ips.c.id).select_from(PAIRS_WITH_FLOATING_IPS).where(ports.c.id.in_(IDS))
+FLOATING_IPS_OF_ADDRESSES = sa.select(floating_ips.c.id).where(floating_ips.c.fixed_ip_address.in_(IDS))
+GATEWAY_ROUTERS_OF_NETWORKS = sa.select(routers.c.id).select_from(GATEWAY_PORTS).where(ports.c.network_id.in_(IDS))
+GATEWAY_ROUTERS_OF_PHYSICAL_NETWORKS = (
+    sa.select(routers.c.id)
+    .select_from(GATEWAY_PORTS.join(segments, segments.c.network_id == ports.c.network_id))
+    .where(segments.c.physical_network.in_(IDS))
+)
 FLOATING_IPS_OF_ROUTERS = sa.select(floating_ips.c.id).where(floating_ips.c.router_id.in_(IDS))
 PORTS_OF_POLICIES = sa.union(
     sa.select(port_policies.c.port_id).where(port_policies.c.policy_id.in_(IDS)),

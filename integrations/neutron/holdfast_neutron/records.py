@@ -129,12 +129,32 @@ class RouterInterface:
 
 
 @dataclass(slots=True)
+class Gateway:
+    """A router's gateway port."""
+
+    port_id: str
+    network_id: str
+    status: str
+    # The admin_state_up of both the port and its network.
+    is_enabled: bool
+    ip_addresses: list[str] = field(default_factory=list)
+    # Those of its network.
+    cidrs: list[str] = field(default_factory=list)
+    # In the order of priority. It is empty if no eligible hypervisor has the network's bridge mapping.
+    hypervisors: list[str] = field(default_factory=list)
+
+    @property
+    def can_forward(self) -> bool:
+        return bool(self.is_enabled and self.ip_addresses and self.hypervisors)
+
+
+@dataclass(slots=True)
 class Router:
     id: str
     project_id: str | None
     status: str
     admin_state_up: bool
-    gateway_port_id: str | None
+    gateway: Gateway | None
     enable_snat: bool
     # Ordered by the creation of their ports.
     interfaces: list[RouterInterface] = field(default_factory=list)
@@ -149,5 +169,6 @@ class FloatingIP:
     ip_address: str
     port_id: str | None = None
     port_ip_address: str | None = None
+    # For an unbound port that reserves a virtual IP, it is ACTIVE if any port with that pair is.
     port_status: str | None = None
     router_admin_state_up: bool | None = None

@@ -57,6 +57,12 @@ def decide_interface_status(router: records.Router, interface: records.RouterInt
     return ACTIVE if is_written else interface.status
 
 
+def decide_gateway_status(router: records.Router, gateway: records.Gateway, *, is_written: bool) -> str:
+    if not (router.admin_state_up and gateway.can_forward):
+        return DOWN
+    return ACTIVE if is_written else gateway.status
+
+
 def decide_floating_ip_status(floating_ip: records.FloatingIP, *, is_written: bool, is_rejected: bool) -> str:
     if is_rejected:
         return ERROR

@@ -27,6 +27,12 @@ OBJECT_CLASSES = {
     kinds.ROUTER: router_objects.Router,
     kinds.FLOATING_IP: router_objects.FloatingIP,
 }
+# A floating IP's status depends on the resources of these kinds.
+FLOATING_IP_SOURCES = (
+    (reader.FLOATING_IPS_OF_PORTS, kinds.PORT),
+    (reader.FLOATING_IPS_OF_PAIRS, kinds.PORT),
+    (reader.FLOATING_IPS_OF_ROUTERS, kinds.ROUTER),
+)
 
 
 class BindingChangedError(Exception):
@@ -49,7 +55,7 @@ class StatusUpdater:
             ids = kinds.group_ids(queued.values())
             keys = set(queued.values())
             keys |= kinds.create_keys(kinds.ROUTER, reader.fetch_ids(connection, reader.ROUTERS_OF_PORTS, ids[kinds.PORT]))
-            for statement, kind in ((reader.FLOATING_IPS_OF_PORTS, kinds.PORT), (reader.FLOATING_IPS_OF_ROUTERS, kinds.ROUTER)):
+            for statement, kind in FLOATING_IP_SOURCES:
                 keys |= kinds.create_keys(kinds.FLOATING_IP, reader.fetch_ids(connection, statement, ids[kind]))
             loaded = kinds.load_records(connection, keys)
             rejected_keys = {
@@ -81,7 +87,7 @@ class StatusUpdater:
                 self._set_object_status(key, record.status, status)
             case records.Network() | records.Router():
                 self._set_object_status(key, record.status, status_rules.ERROR if is_rejected else status_rules.ACTIVE)
-                if isinstance(record, records.Router) and record.interfaces:
+                if isinstance(record, records.Router) and (record.interfaces or record.gateway):
                     self._update_interfaces(key, record)
 
     def _update_port(self, key: Key, port: records.Port, *, is_rejected: bool) -> None:
@@ -108,6 +114,9 @@ class StatusUpdater:
         for interface in router.interfaces:
             status = status_rules.decide_interface_status(router, interface, is_written=is_written)
             self._set_port_status(interface.port_id, interface.status, status)
+        if gateway := router.gateway:
+            status = status_rules.decide_gateway_status(router, gateway, is_written=is_written)
+            self._set_port_status(gateway.port_id, gateway.status, status)
 
     def _check_binding(self, _mapper: Any, connection: Connection, row: Any) -> None:
         """Runs before the UPDATE, and so before Neutron queues Nova's event, which a rollback would not cancel."""

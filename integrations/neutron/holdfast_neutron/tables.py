@@ -36,6 +36,12 @@ rejections = define_table(
 )
 # A copy of the IDs of Holdfast's hypervisors, so that binding a port needs no controller.
 hypervisors = define_table("holdfast_hypervisors", sa.Column("id", sa.String(255), primary_key=True))
+# The hypervisors that may hold the gateways of each physical network: see gateway_hosts.py.
+gateway_hosts = define_table(
+    "holdfast_gateway_hosts",
+    sa.Column("physical_network", sa.String(255), primary_key=True),
+    sa.Column("hypervisor", sa.String(255), primary_key=True),
+)
 variables = define_table(
     "holdfast_variables",
     sa.Column("name", sa.String(64), primary_key=True),

@@ -21,6 +21,7 @@ DEFAULT_PREFIX = "0.0.0.0/0"
 MIN_MTU, MAX_MTU = 576, 65535
 MAX_CIDRS = MAX_PORT_IPS = MAX_ADDRESS_PAIRS = 256
 MAX_PORT_GROUPS = 32
+MAX_GATEWAY_IPS = 1
 MAX_DNS_SERVERS = 8
 MAX_HOST_ROUTES = 24
 MAX_ROUTE_BYTES = 360
@@ -247,14 +248,8 @@ def translate_security_rule(rule: records.SecurityRule) -> JSON | None:
     return fields
 
 
-def check_source_nat(enable_snat: bool) -> None:
-    if enable_snat:
-        raise UnsupportedError("source NAT gateways", "enable_snat is true; omit it, and give the ports floating IPs")
-
-
 def translate_router(router: records.Router) -> JSON:
-    # Without source NAT, the gateway only lets Neutron associate floating IPs, and needs no field.
-    check_source_nat(router.enable_snat and router.gateway_port_id is not None)
+    check_count("external_fixed_ips", router.gateway.ip_addresses if router.gateway else [], MAX_GATEWAY_IPS)
     routes = translate_routes("routes", router.routes)
     fields: JSON = {"tenant": get_tenant(router.project_id)}
     if not router.admin_state_up:
@@ -266,7 +261,20 @@ def translate_router(router: records.Router) -> JSON:
         for interface in router.interfaces
         if interface.is_enabled
     ]
+    if (gateway := router.gateway) and gateway.can_forward:
+        fields["gateway"] = {
+            "network": gateway.network_id,
+            "ips": gateway.ip_addresses,
+            "hypervisors": gateway.hypervisors,
+            "snat_disabled": not router.enable_snat,
+        }
+    elif gateway:
+        routes = [route for route in routes if not is_host_address(route["next_hop"], list_gateway_prefixes(gateway))]
     return fields | {"interfaces": interfaces, "routes": routes}
+
+
+def list_gateway_prefixes(gateway: records.Gateway | None) -> list[ipaddress.IPv4Network]:
+    return [parse_prefix("cidr", cidr) for cidr in gateway.cidrs] if gateway else []
 
 
 def translate_floating_ip(floating_ip: records.FloatingIP) -> JSON:

@@ -55,10 +55,11 @@ def check_router_networks(router: records.Router, networks: Mapping[str, records
             raise UnsupportedError("overlapping subnets in the networks of one router", detail)
     enabled_ids = {interface.network_id for interface in router.interfaces if interface.is_enabled}
     reachable_prefixes = [prefix for prefix, network_id in prefixes if network_id in enabled_ids]
+    reachable_prefixes += translation.list_gateway_prefixes(router.gateway)
     for route in router.routes:
         if not translation.is_host_address(route.next_hop, reachable_prefixes):
             detail = f"the nexthop for {route.destination} is {route.next_hop}"
-            raise UnsupportedError("routes whose next hop is not behind an enabled interface", detail)
+            raise UnsupportedError("routes whose next hop is not behind an enabled interface or the gateway", detail)
 
 
 def check_floating_network(network: records.Network) -> None:

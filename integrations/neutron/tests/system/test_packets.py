@@ -17,7 +17,7 @@ def test_hypervisors_register_with_their_tunnel_ips(cloud):
 def test_default_tenant(cloud, neutron, project):
     subnets = [project.create_subnet(cidr) for cidr in ("10.0.1.0/24", "10.0.2.0/24")]
     router = project.create_resource("router", external_gateway_info={"network_id": cloud.external_network["id"]})
-    assert router["external_gateway_info"]["enable_snat"] is False
+    assert router["external_gateway_info"]["enable_snat"] is True
     interfaces = [project.add_interface(router, subnet_id=subnet["id"]) for subnet in subnets]
     web = project.boot_guest(subnets[0], cloud.hypervisors[0], fixed_ips=[{"ip_address": "10.0.1.10"}])
     peer = project.boot_guest(subnets[0], cloud.hypervisors[1], fixed_ips=[{"ip_address": "10.0.1.11"}])

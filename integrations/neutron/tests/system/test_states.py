@@ -47,10 +47,13 @@ def test_unsupported_rules_and_ports(neutron, project):
 
 def test_unsupported_routers(cloud, neutron, project):
     gateway = {"network_id": cloud.external_network["id"]}
-    assert_refused("source NAT", project.create_resource, "router", external_gateway_info=gateway | {"enable_snat": True})
+    two_addresses = gateway | {"external_fixed_ips": [{"ip_address": "198.51.100.240"}, {"ip_address": "198.51.100.241"}]}
+    assert_refused("external_fixed_ips", project.create_resource, "router", external_gateway_info=two_addresses)
     assert neutron.list_resources("router", project_id=project.id) == []
     router, second_router = project.create_resource("router", external_gateway_info=gateway), project.create_resource("router")
-    assert_refused("source NAT", neutron.update_resource, "router", router, external_gateway_info=gateway | {"enable_snat": True})
+    assert_refused("external_fixed_ips", neutron.update_resource, "router", router, external_gateway_info=two_addresses)
+    assert neutron.get_resource("router", router)["external_gateway_info"] == router["external_gateway_info"]
+    assert neutron.list_resources("port", fixed_ips="ip_address=198.51.100.240") == []
 
     subnet = project.create_subnet("10.0.1.0/24", enable_dhcp=False)
     project.add_interface(router, subnet_id=subnet["id"])
@@ -64,9 +67,12 @@ def test_unsupported_routers(cloud, neutron, project):
     project.add_interface(router, subnet_id=project.create_subnet("10.0.4.0/24")["id"])
     assert_refused("overlapping", project.create_subnet, "10.0.4.0/25", {"id": subnet["network_id"]}, enable_dhcp=False)
 
-    for message, next_hops in (("several next hops", ["10.0.1.5", "10.0.1.6"]), ("not behind an enabled", ["198.51.100.254"])):
-        routes = [{"destination": "10.9.0.0/16", "nexthop": next_hop} for next_hop in next_hops]
-        assert_refused(message, neutron.update_resource, "router", router, routes=routes)
+    routes = [{"destination": "10.9.0.0/16", "nexthop": next_hop} for next_hop in ("10.0.1.5", "10.0.1.6")]
+    assert_refused("several next hops", neutron.update_resource, "router", router, routes=routes)
+    neutron.update_resource("router", router, routes=[{"destination": "10.9.0.0/16", "nexthop": "198.51.100.254"}])
+    neutron.update_resource("router", router, routes=routes[:1])
+    [interface] = neutron.list_resources("port", device_id=router["id"], network_id=subnet["network_id"])
+    assert_refused("not behind an enabled", neutron.update_resource, "port", interface, admin_state_up=False)
     overlay = project.create_resource("network", **{"router:external": True})
     project.create_subnet("10.0.5.0/24", overlay)
     assert_refused("type geneve", project.create_resource, "floatingip", floating_network_id=overlay["id"])

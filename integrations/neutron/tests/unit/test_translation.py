@@ -8,6 +8,7 @@ from holdfast_neutron.records import (
     AddressPair,
     BandwidthLimit,
     Binding,
+    Gateway,
     Network,
     Port,
     Route,
@@ -45,6 +46,11 @@ def create_rule(**fields):
 
 def create_router(*interfaces, **fields):
     return dataclasses.replace(Router("router", "acme", "ACTIVE", True, None, True, list(interfaces)), **fields)
+
+
+def create_gateway(**fields: object) -> Gateway:
+    gateway = Gateway("gateway", "public", "DOWN", True, ["198.51.100.5"], ["198.51.100.0/24"], ["hv-1", "hv-0"])
+    return dataclasses.replace(gateway, **fields)
 
 
 def create_interface(ip_address, mac_address=MAC, network_id="net"):
@@ -211,8 +217,8 @@ def test_ipv6_rule_does_not_become_an_ipv4_rule():
 def test_state_from_before_the_driver_is_reported():
     with pytest.raises(UnsupportedError, match="stateless"):
         translation.translate_security_group(SecurityGroup("group", "acme", stateful=False))
-    with pytest.raises(UnsupportedError, match="source NAT"):
-        translation.translate_router(create_router(gateway_port_id="gateway"))
+    with pytest.raises(UnsupportedError, match="more than 1 external_fixed_ips"):
+        translation.translate_router(create_router(gateway=create_gateway(ip_addresses=["198.51.100.5", "198.51.100.6"])))
 
 
 def test_router_has_one_mac_in_each_network():
@@ -232,3 +238,22 @@ def test_route_needs_an_enabled_interface():
     router.interfaces[0].is_enabled = False
     with pytest.raises(UnsupportedError, match="not behind an enabled interface"):
         validation.check_router_networks(router, networks)
+
+
+@pytest.mark.parametrize("enable_snat", [True, False])
+def test_gateway(enable_snat: bool) -> None:
+    router = create_router(gateway=create_gateway(), enable_snat=enable_snat, routes=[Route("10.9.0.0/16", "198.51.100.9")])
+    validation.check_router_networks(router, {})
+    fields = translation.translate_router(router)
+    expected = {"network": "public", "ips": ["198.51.100.5"], "hypervisors": ["hv-1", "hv-0"], "snat_disabled": not enable_snat}
+    assert fields["gateway"] == expected
+    assert fields["routes"] == [{"destination": "10.9.0.0/16", "next_hop": "198.51.100.9"}]
+
+
+@pytest.mark.parametrize("changes", [{"is_enabled": False}, {"ip_addresses": []}, {"hypervisors": []}])
+def test_gateway_that_cannot_forward_is_omitted_with_its_routes(changes: dict[str, object]) -> None:
+    routes = [Route("10.8.0.0/16", "10.0.1.9"), Route("10.9.0.0/16", "198.51.100.9")]
+    router = create_router(create_interface("10.0.1.1"), gateway=create_gateway(**changes), routes=routes)
+    fields = translation.translate_router(router)
+    assert "gateway" not in fields
+    assert fields["routes"] == [{"destination": "10.8.0.0/16", "next_hop": "10.0.1.9"}]

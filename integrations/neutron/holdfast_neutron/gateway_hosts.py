@@ -1,0 +1,55 @@
+"""Chooses the hypervisors of each router's gateway, without I/O."""
+
+import functools
+import hashlib
+import heapq
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+from holdfast_neutron.client import JSON
+
+CANDIDATE_COUNT = 3
+LABEL = "gateway"
+HASH_MASK, HASH_MULTIPLIER = 2**64 - 1, 0x9E3779B97F4A7C15
+
+
+class GatewayHost(NamedTuple):
+    physical_network: str
+    hypervisor: str
+
+
+def select_hosts(hypervisors: Mapping[str, JSON], agents: Iterable[JSON], stored: Iterable[GatewayHost]) -> set[GatewayHost]:
+    """Returns the eligible hosts. An unconnected agent keeps those of stored, so that its failure changes no intent."""
+    physical_networks = defaultdict(list)
+    for host in stored:
+        physical_networks[host.hypervisor].append(host.physical_network)
+    in_maintenance = set()
+    for agent in agents:
+        hypervisor_id = agent["hypervisor"]
+        if agent.get("state") == "revoked":
+            physical_networks[hypervisor_id] = []
+        elif not agent.get("duplicate") and (agent.get("reported_tunnel_ip") or agent.get("reported_physical_networks")):
+            physical_networks[hypervisor_id] = agent.get("reported_physical_networks", [])
+        if agent.get("in_maintenance"):
+            in_maintenance.add(hypervisor_id)
+    # Only the hosts with the lowest rank of their physical network are eligible.
+    ranks: defaultdict[str, dict[str, tuple[bool, bool]]] = defaultdict(dict)
+    for hypervisor_id, hypervisor in hypervisors.items():
+        if (label := hypervisor.get("labels", {}).get(LABEL)) != "false":
+            for name in physical_networks[hypervisor_id]:
+                ranks[name][hypervisor_id] = (label != "true", hypervisor_id in in_maintenance)
+    lowest_ranks = {name: min(ranks[name].values()) for name in ranks}
+    return {GatewayHost(name, host) for name in ranks for host, rank in ranks[name].items() if rank == lowest_ranks[name]}
+
+
+@functools.lru_cache(maxsize=16384)
+def hash_id(text: str) -> int:
+    return int.from_bytes(hashlib.blake2b(text.encode(), digest_size=8).digest(), "big")
+
+
+def choose_candidates(router_id: str, hypervisor_ids: Iterable[str]) -> list[str]:
+    """Uses rendezvous hashing, so adding or removing a hypervisor does not reorder the others."""
+    router_hash = hash_id(router_id)
+    scores = (((hash_id(host) ^ router_hash) * HASH_MULTIPLIER & HASH_MASK, host) for host in hypervisor_ids)
+    return [host for _, host in heapq.nlargest(CANDIDATE_COUNT, scores)]
