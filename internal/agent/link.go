@@ -32,8 +32,9 @@ type link struct {
 	tls    *tls.Conn
 	reader *protocol.Reader
 	// pendingWelcome has a placement that the agent has not accepted yet.
-	pendingWelcome *protocol.Welcome
-	processID      atomic.Uint64
+	pendingWelcome  *protocol.Welcome
+	processID       atomic.Uint64
+	protocolVersion atomic.Uint32
 	// session is nil on a standby. It is set under Agent.mutex.
 	session atomic.Pointer[session]
 
@@ -170,6 +171,7 @@ func (l *link) handleWelcome(payload []byte) error {
 		return fmt.Errorf("the controller has protocol version %d, expected at least %d: upgrade it first", version, protocol.MinVersion)
 	}
 	l.processID.Store(l.pendingWelcome.ProcessId)
+	l.protocolVersion.Store(l.pendingWelcome.ProtocolVersion)
 	l.update(func(s *selector) {
 		s.hypervisorCount = cmp.Or(int(l.pendingWelcome.HypervisorCount), s.hypervisorCount)
 	})

@@ -3,10 +3,12 @@ package agent
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/pacing"
 	"github.com/nalora-cloud/holdfast/internal/wait"
@@ -18,11 +20,17 @@ type pacer struct {
 	cache vswitch.Cache
 	// timer wakes the writer for the scheduler.
 	timer *time.Timer
+	// deferredVersion is the input's version when a write was last held.
+	deferredVersion atomic.Uint64
+	// hasEarlierMaster means that the master ignores Probe.deferred_version. It would take held writes for an overload.
+	hasEarlierMaster atomic.Bool
 
 	// table.writeLock guards these fields.
 	scheduler *pacing.Scheduler
 	batch     vswitch.Batch
 	previous  []flow.Flow
+	// examinedVersion is the input's version at the last examinePending.
+	examinedVersion uint64
 	// hasLocalPorts means that scheduler has the local ports of the last write.
 	hasLocalPorts bool
 	// The writer takes heldWaiters from newWaiters. They are closed after the next write of what is pending.
@@ -41,7 +49,24 @@ func newPacer(target vswitch.Switch) *pacer {
 	return &pacer{cache: cache, scheduler: pacing.New(cache), timer: time.NewTimer(0)}
 }
 
-func (p *pacer) isActive() bool { return p != nil && p.cache.GetRevalidationCost() > 0 }
+func (p *pacer) isActive() bool {
+	return p != nil && p.cache.GetRevalidationCost() > 0 && !p.hasEarlierMaster.Load()
+}
+
+func (p *pacer) setMasterVersion(protocolVersion uint32) {
+	if p != nil {
+		p.hasEarlierMaster.Store(protocolVersion < protocol.Version4)
+		p.deferredVersion.Store(0)
+	}
+}
+
+// getDeferredVersion returns 0 unless a write beyond switchVersion is held.
+func (p *pacer) getDeferredVersion(switchVersion uint64) uint64 {
+	if p == nil || p.deferredVersion.Load() <= switchVersion {
+		return 0
+	}
+	return p.deferredVersion.Load()
+}
 
 // getEvents returns the channels on which the writer must receive for the pacer.
 func (p *pacer) getEvents() (timer <-chan time.Time, misses <-chan *vswitch.Miss) {
@@ -115,6 +140,7 @@ func (t *table) isWriteDue(isChanged bool, miss *vswitch.Miss) bool {
 	now := time.Now()
 	if due, nextCall := p.scheduler.GetDueTime(now); due.After(now) {
 		p.timer.Reset(time.Until(nextCall))
+		p.deferredVersion.Store(p.examinedVersion)
 		return false
 	}
 	// Otherwise a flush would take only a change that has arrived since examinePending.
@@ -142,6 +168,7 @@ func (t *table) examinePending() {
 	p.batch.Puts, p.batch.Deletes, p.previous = p.batch.Puts[:0], p.batch.Deletes[:0], p.previous[:0]
 	t.mutex.Lock()
 	t.updateLocalPorts(t.pending)
+	p.examinedVersion = t.input.GetFence().Version
 	if t.pending != nil && !p.scheduler.IsLarge() {
 		if removed, added := t.pending.backlog.GetDifference(); len(removed)+len(added) > pacing.MaxExaminedCount {
 			p.scheduler.SetLargePending()

@@ -145,7 +145,7 @@ func (s *session) fillProbe(probe *protocol.Probe) (isAwaited bool) {
 	probe.CertificateExpiry = a.certificate.getReportedExpiry(a.config.Credentials)
 	probe.HoldReason, probe.SwitchError = a.table.getAlarms()
 	if s.isSwept.Load() && probe.HoldReason == "" && probe.SwitchError == "" {
-		probe.Version = state.Fence.Version
+		probe.Version, probe.DeferredVersion = state.Fence.Version, a.table.pacer.getDeferredVersion(state.Fence.Version)
 	}
 	return isAwaited
 }
@@ -162,14 +162,18 @@ func (s *session) handleStatus(status *protocol.Status) {
 		}
 	}
 	if status.RequestsProbe {
-		s.background.Go(s.reportWrite)
+		isSample := status.IsSample
+		s.background.Go(func() { s.reportWrite(isSample) })
 	}
 }
 
 // reportWrite sends a probe once the switch has what has been received.
-func (s *session) reportWrite() {
+func (s *session) reportWrite(isSample bool) {
 	if s.agent.table.pacer.isActive() {
 		s.requestReport() // The master may be measuring the round trip, which a held write must not lengthen.
+		if isSample {
+			return
+		}
 	}
 	s.agent.table.flushForWait(s.ctx)
 	s.requestReport()
@@ -282,6 +286,7 @@ func (s *session) handleView(frame protocol.Frame) error {
 			return err
 		}
 		s.isGranted, a.expectedEpoch = true, begin.Epoch
+		a.table.pacer.setMasterVersion(s.protocolVersion.Load())
 		isFork := a.table.prepareSnapshot(&begin)
 		s.update(func(selector *selector) {
 			selector.pinnedClusterHash = a.getPinnedClusterHash()

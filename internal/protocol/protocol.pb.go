@@ -18,12 +18,11 @@
 package protocol
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -401,6 +400,8 @@ type Probe struct {
 	AcceptsRareHeartbeats bool `protobuf:"varint,16,opt,name=accepts_rare_heartbeats,json=acceptsRareHeartbeats,proto3" json:"accepts_rare_heartbeats,omitempty"`
 	// Version 3. In a session: when the agent's current certificate expires, in Unix seconds, if that is soon.
 	CertificateExpiry int64 `protobuf:"varint,80,opt,name=certificate_expiry,json=certificateExpiry,proto3" json:"certificate_expiry,omitempty"`
+	// Version 4. In a session: the agent delays its write up to this version, to spare the switch's cache. That is no backlog.
+	DeferredVersion uint64 `protobuf:"varint,70,opt,name=deferred_version,json=deferredVersion,proto3" json:"deferred_version,omitempty"`
 	// Version 4. On a standby connection: the controller should be the backup of this epoch, which master serves. 0 ends that.
 	BackupEpoch uint64 `protobuf:"varint,40,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	// Version 4. With backup_epoch, unless empty: the controller should send only while this other backup is late too.
@@ -560,6 +561,13 @@ func (x *Probe) GetCertificateExpiry() int64 {
 	return 0
 }
 
+func (x *Probe) GetDeferredVersion() uint64 {
+	if x != nil {
+		return x.DeferredVersion
+	}
+	return 0
+}
+
 func (x *Probe) GetBackupEpoch() uint64 {
 	if x != nil {
 		return x.BackupEpoch
@@ -711,6 +719,8 @@ type Status struct {
 	AcceptsReturn bool `protobuf:"varint,5,opt,name=accepts_return,json=acceptsReturn,proto3" json:"accepts_return,omitempty"`
 	// Someone waits for the agent's version. The agent should send a Probe.
 	RequestsProbe bool `protobuf:"varint,6,opt,name=requests_probe,json=requestsProbe,proto3" json:"requests_probe,omitempty"`
+	// Version 4. requests_probe only measures the round trip, so it hastens no deferred write.
+	IsSample bool `protobuf:"varint,70,opt,name=is_sample,json=isSample,proto3" json:"is_sample,omitempty"`
 	// Version 2. The controller's log does not extend the history in the Probe.
 	Diverged bool `protobuf:"varint,7,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// Version 2. Proves that the master's version was committed. Absent if unchanged.
@@ -819,6 +829,13 @@ func (x *Status) GetAcceptsReturn() bool {
 func (x *Status) GetRequestsProbe() bool {
 	if x != nil {
 		return x.RequestsProbe
+	}
+	return false
+}
+
+func (x *Status) GetIsSample() bool {
+	if x != nil {
+		return x.IsSample
 	}
 	return false
 }
@@ -2329,7 +2346,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xa1\x06\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xcc\x06\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -2350,7 +2367,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06master\x18\x0e \x01(\tR\x06master\x12'\n" +
 	"\x0frequests_status\x18\x0f \x01(\bR\x0erequestsStatus\x126\n" +
 	"\x17accepts_rare_heartbeats\x18\x10 \x01(\bR\x15acceptsRareHeartbeats\x12-\n" +
-	"\x12certificate_expiry\x18P \x01(\x03R\x11certificateExpiry\x12!\n" +
+	"\x12certificate_expiry\x18P \x01(\x03R\x11certificateExpiry\x12)\n" +
+	"\x10deferred_version\x18F \x01(\x04R\x0fdeferredVersion\x12!\n" +
 	"\fbackup_epoch\x18( \x01(\x04R\vbackupEpoch\x12!\n" +
 	"\ffirst_backup\x18) \x01(\tR\vfirstBackup\x12%\n" +
 	"\x0ereports_switch\x18* \x01(\bR\rreportsSwitch\"K\n" +
@@ -2361,7 +2379,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\x8e\x06\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xab\x06\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -2369,7 +2387,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"current_ms\x18\x03 \x01(\rR\tcurrentMs\x12\x18\n" +
 	"\aleaving\x18\x04 \x01(\bR\aleaving\x12%\n" +
 	"\x0eaccepts_return\x18\x05 \x01(\bR\racceptsReturn\x12%\n" +
-	"\x0erequests_probe\x18\x06 \x01(\bR\rrequestsProbe\x12\x1a\n" +
+	"\x0erequests_probe\x18\x06 \x01(\bR\rrequestsProbe\x12\x1b\n" +
+	"\tis_sample\x18F \x01(\bR\bisSample\x12\x1a\n" +
 	"\bdiverged\x18\a \x01(\bR\bdiverged\x12\x18\n" +
 	"\areceipt\x18\b \x01(\fR\areceipt\x129\n" +
 	"\bsuspects\x18\t \x03(\v2\x1d.holdfast.protocol.v1.SuspectR\bsuspects\x12)\n" +

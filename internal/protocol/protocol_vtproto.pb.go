@@ -7,12 +7,11 @@ package protocol
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-	math "math"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
+	math "math"
 )
 
 const (
@@ -89,6 +88,7 @@ func (m *Probe) CloneVT() *Probe {
 	r.RequestsStatus = m.RequestsStatus
 	r.AcceptsRareHeartbeats = m.AcceptsRareHeartbeats
 	r.CertificateExpiry = m.CertificateExpiry
+	r.DeferredVersion = m.DeferredVersion
 	r.BackupEpoch = m.BackupEpoch
 	r.FirstBackup = m.FirstBackup
 	r.ReportsSwitch = m.ReportsSwitch
@@ -156,6 +156,7 @@ func (m *Status) CloneVT() *Status {
 	r.Leaving = m.Leaving
 	r.AcceptsReturn = m.AcceptsReturn
 	r.RequestsProbe = m.RequestsProbe
+	r.IsSample = m.IsSample
 	r.Diverged = m.Diverged
 	r.DetectsFailures = m.DetectsFailures
 	r.TransferProgress = m.TransferProgress
@@ -762,6 +763,9 @@ func (this *Probe) EqualVT(that *Probe) bool {
 	if this.ReportsSwitch != that.ReportsSwitch {
 		return false
 	}
+	if this.DeferredVersion != that.DeferredVersion {
+		return false
+	}
 	if this.CertificateExpiry != that.CertificateExpiry {
 		return false
 	}
@@ -906,6 +910,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.SessionCount != that.SessionCount {
+		return false
+	}
+	if this.IsSample != that.IsSample {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1730,6 +1737,13 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.DeferredVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeferredVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ReportsSwitch {
 		i--
 		if m.ReportsSwitch {
@@ -2008,6 +2022,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSample {
+		i--
+		if m.IsSample {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.SessionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionCount))
@@ -3565,6 +3591,9 @@ func (m *Probe) SizeVT() (n int) {
 	if m.ReportsSwitch {
 		n += 3
 	}
+	if m.DeferredVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredVersion))
+	}
 	if m.CertificateExpiry != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CertificateExpiry))
 	}
@@ -3682,6 +3711,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.SessionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SessionCount))
+	}
+	if m.IsSample {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4973,6 +5005,25 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsSwitch = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeferredVersion", wireType)
+			}
+			m.DeferredVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeferredVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CertificateExpiry", wireType)
@@ -5682,6 +5733,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSample", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSample = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -148,7 +148,7 @@ func (c *connection) recordProbe(probe *protocol.Probe) {
 		c.scheduleUrgently()
 	}
 	c.finishSample(c.lastProbe)
-	c.lag.recordAppliedVersion(probe.Version, c.lastProbe)
+	c.lag.recordAppliedVersion(max(probe.Version, probe.DeferredVersion), c.lastProbe)
 	c.releaseWaiters()
 }
 

@@ -281,7 +281,7 @@ func (r *round) appendSessionFrames(c *connection, now time.Time, status *protoc
 		c.leaving, c.leavingSince, statusDue = true, now, true
 	}
 	c.announcesLeaving = c.leaving && now.Sub(c.leavingSince) < leavingAnnouncementDuration
-	status.RequestsProbe, status.Receipt, status.SessionCount = false, nil, 0
+	status.RequestsProbe, status.IsSample, status.Receipt, status.SessionCount = false, false, nil, 0
 	if c.admitChanges(now, hasBudget) {
 		hasChanges = c.subscriber.HasChanges()
 		probeDue := c.needsProbe(srv.store.GetVersion())
@@ -301,7 +301,8 @@ func (r *round) appendSessionFrames(c *connection, now time.Time, status *protoc
 		}
 	}
 	if statusDue {
-		status.RequestsProbe = c.startSample(now) || status.RequestsProbe
+		status.IsSample = c.startSample(now) && !status.RequestsProbe
+		status.RequestsProbe = status.RequestsProbe || status.IsSample
 		r.frames = c.appendStatus(r.frames, status, now)
 	}
 	return hasChanges

@@ -54,16 +54,26 @@ func (h *hypervisor) holdWrite() uint64 {
 	return version
 }
 
-func TestUnusedChangesAreWrittenInBatches(t *testing.T) {
-	runMonitoredScenario(t, useCachedSwitch, func(w *world, h *hypervisor) {
-		for index := range 500 {
-			w.apply(putPort(portCount+index, "hv-2"))
-			time.Sleep(20 * time.Millisecond)
-		}
-		w.waitForDelivery(pacing.MaxDelay + 100*time.Millisecond)
-		require.InDelta(w.t, 6, h.config.Switch.(*cachedSwitch).bundleCount.Load(), 1)
-		h.expectSnapshotCount(1)
-	})
+// A session on TCP is also asked for a report every second, which measures its round trip.
+func TestUnusedChangesAreWrittenInBatchesAndAreNoBacklog(t *testing.T) {
+	for _, blocksDatagrams := range []bool{false, true} {
+		t.Run(fmt.Sprint("blocksDatagrams=", blocksDatagrams), func(t *testing.T) {
+			runMonitoredScenario(t, useCachedSwitch, func(w *world, h *hypervisor) {
+				h.routes[h.getMaster().name].configure(func(r *route) { r.blocksDatagrams = blocksDatagrams })
+				w.applyLoad(5 * time.Second)
+				bundleCount := &h.config.Switch.(*cachedSwitch).bundleCount
+				bundleCount.Store(0)
+				for index := range 500 {
+					w.apply(putPort(2*portCount+index, "hv-2"))
+					time.Sleep(20 * time.Millisecond)
+					require.Less(w.t, h.getMaster().getSessionServer().GetTailBacklogAge(), 50*time.Millisecond)
+				}
+				w.waitForDelivery(pacing.MaxDelay + 100*time.Millisecond)
+				require.InDelta(w.t, 6, bundleCount.Load(), 1)
+				h.expectSnapshotCount(1)
+			})
+		})
+	}
 }
 
 func TestWaitsGetAHeldWriteAndNeverSucceedEarly(t *testing.T) {
