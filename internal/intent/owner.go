@@ -1,7 +1,10 @@
 package intent
 
 import (
+	"net/netip"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
 // OwnerReference names what decides the tenant of an operation: a resource, or
@@ -10,6 +13,8 @@ type OwnerReference struct {
 	IsTenant bool
 	Kind     Kind
 	ID       string
+	// ReadsSettings asks for Owner.Settings, which decodes the whole resource.
+	ReadsSettings bool
 }
 
 // Owner is the tenant of an operation.
@@ -20,6 +25,32 @@ type Owner struct {
 	MaxFanOut int
 	// ResourceCount is that of the tenant. For a hypervisor that exists, it is the mean number of ports on one.
 	ResourceCount int
+	Settings      InheritedSettings
+}
+
+// InheritedSettings are the fields of a network or group whose change rewrites its referrers.
+type InheritedSettings struct {
+	metadataIP    entry.IP
+	isSharedGroup bool
+}
+
+func getInheritedSettings(resource Resource) (settings InheritedSettings) {
+	switch resource := resource.(type) {
+	case *Network:
+		settings.metadataIP = resource.GetMetadataIP()
+	case *SecurityGroup:
+		settings.isSharedGroup = entry.IsSharedIndex(resource.Index)
+	}
+	return settings
+}
+
+// readInheritedSettings does not validate put.
+func readInheritedSettings(put *holdfastv1.Resource) InheritedSettings {
+	service := MetadataService{HasMetadata: put.GetNetwork().GetMetadata()}
+	if address, _ := netip.ParseAddr(put.GetNetwork().GetMetadataAddress()); address.Is4() {
+		service.MetadataAddress = entry.NewIP(address)
+	}
+	return InheritedSettings{service.GetMetadataIP(), put.GetSecurityGroup().GetShared()}
 }
 
 // GetOwnerReference does not validate source.
@@ -38,7 +69,7 @@ func GetOwnerReference(source *holdfastv1.Operation) OwnerReference {
 	return OwnerReference{Kind: declared.kind, ID: header.id}
 }
 
-// FindOwner takes two lookups, and decodes no list of the resource.
+// FindOwner takes two lookups, and without ReadsSettings decodes no list of the resource.
 func (s *Snapshot) FindOwner(reference OwnerReference) (owner Owner) {
 	if reference.IsTenant {
 		owner.Tenant, _ = s.getTenant(reference.ID)
@@ -49,6 +80,9 @@ func (s *Snapshot) FindOwner(reference OwnerReference) (owner Owner) {
 		} else if found {
 			d := decoder{remaining: stored}
 			owner.Tenant = d.readMetadata(reference.ID).Tenant
+			if reference.ReadsSettings {
+				owner.Settings = getInheritedSettings(decodeResource(reference.Kind, reference.ID, stored))
+			}
 		}
 	}
 	if owner.Tenant != 0 {
@@ -68,16 +102,16 @@ func EstimateIndirectOperations(source *holdfastv1.Operation, findOwner func(Own
 	case put.GetHypervisor() != nil: // Another tunnel IP rewrites its ports.
 		return findOwner(reference).ResourceCount
 	case put.GetNetwork() != nil:
-		existing = OwnerReference{Kind: KindNetwork, ID: put.GetNetwork().Id}
+		existing = OwnerReference{Kind: KindNetwork, ID: put.GetNetwork().Id, ReadsSettings: true}
 	case put.GetSecurityGroup() != nil:
-		existing = OwnerReference{Kind: KindSecurityGroup, ID: put.GetSecurityGroup().Id}
+		existing = OwnerReference{Kind: KindSecurityGroup, ID: put.GetSecurityGroup().Id, ReadsSettings: true}
 	case put.GetRouter() != nil || put.GetSecurityRule().GetRemoteGroup() != "" || put == nil && (reference.Kind == KindRouter || reference.Kind == KindSecurityRule):
 		return findOwner(reference).ResourceCount / scannedResourcesPerOperation // measureViewChanges may read them.
 	default:
 		return 0
 	}
-	// Another tenant rewrites every referrer.
-	if owner := findOwner(existing); owner.Tenant != 0 && owner.Tenant != findOwner(reference).Tenant {
+	// Another tenant or setting rewrites every referrer.
+	if owner := findOwner(existing); owner.Tenant != 0 && (owner.Tenant != findOwner(reference).Tenant || owner.Settings != readInheritedSettings(put)) {
 		return owner.ResourceCount
 	}
 	return 0

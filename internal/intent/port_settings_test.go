@@ -9,6 +9,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 )
 
 func newMetadataNetwork(hasMetadata bool, address, cidr string) *holdfastv1.Network {
@@ -67,4 +68,20 @@ func TestPortsFollowTheMetadataAndTheTenantOfTheirNetwork(t *testing.T) {
 	network.Metadata = false
 	require.NoError(t, putResources(state, network))
 	require.Zero(t, getPort().PortSettings)
+}
+
+func TestEstimateCountsThePortsThatASettingRewrites(t *testing.T) {
+	state := newServiceState(t, intent.FeatureVersion5)
+	newGroup := func(isShared bool) *holdfastv1.SecurityGroup {
+		return &holdfastv1.SecurityGroup{Id: "estimated", Tenant: newMetadataNetwork(false, "", firstCIDR).Tenant, Shared: isShared}
+	}
+	require.NoError(t, putResources(state, newMetadataNetwork(true, "", firstCIDR), newSettingsPort(&holdfastv1.Port{}), newGroup(true)))
+	estimateOperations := func(resource any) int {
+		return intent.EstimateIndirectOperations(intenttest.Put(resource), state.Snapshot().FindOwner)
+	}
+	require.Zero(t, estimateOperations(newMetadataNetwork(true, entry.DefaultMetadataIP.String(), firstCIDR)))
+	require.Zero(t, estimateOperations(newGroup(true)))
+	for _, resource := range []any{newMetadataNetwork(false, "", firstCIDR), newMetadataNetwork(true, "192.0.2.80", firstCIDR), newGroup(false)} {
+		require.Positive(t, estimateOperations(resource), "%v", resource)
+	}
 }
