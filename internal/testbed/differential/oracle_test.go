@@ -365,10 +365,11 @@ func (o *oracle) applyRules(portID string, isEgress bool, connection tuple, p pa
 				return rule.PortMax != 0 || p.getFrameCount() > maxReleasedFragmentCount
 			})
 		}
-		if !o.isUserspace && p.kind == kindError && connection == p.tuple {
-			// With the kernel datapath, Open vSwitch has no original tuple for an ICMP error from the connection's client.
+		if p.kind == kindError && connection == p.tuple {
+			// With the kernel datapath, Open vSwitch has no original tuple for an ICMP error from the connection's
+			// client. With the userspace datapath it matches that tuple, but skips the move for the lookup of the tenant.
 			rules = slices.DeleteFunc(rules, func(rule *holdfastv1.SecurityRule) bool {
-				return rule.Protocol != "any" || rule.RemoteGroup != "" || rule.RemoteCidr != ""
+				return w.groups[rule.RemoteGroup].GetShared() || !o.isUserspace && (rule.Protocol != "any" || rule.RemoteGroup != "" || rule.RemoteCidr != "")
 			})
 		}
 		result.mayDrop = result.mayDrop || len(rules) == 0

@@ -128,7 +128,7 @@ func listPaths(worlds []world, v vif, p packet) (paths []path) {
 			inputs = append(inputs, input)
 			for _, receiving := range worlds {
 				found := path{sender: sender, receiver: receiving.findReceiver(network, routed.destinationMAC)}
-				if port := receiving.ports[found.receiver.portID]; receiving.hasVersion4Flows && receiving.isForeign(port) && !slices.Contains(port.Ips, routed.server.Addr().String()) {
+				if port := receiving.ports[found.receiver.portID]; receiving.hasVersion4Flows && receiving.isRestricted(port) && !slices.Contains(port.Ips, routed.server.Addr().String()) {
 					found.receiver = endpoint{}
 				}
 				if network == providerNetwork {
@@ -181,6 +181,11 @@ func (w world) findAdmittingRules(portID, direction string, connection tuple) (r
 // isForeign reports whether port, which may be nil, is in another tenant's network.
 func (w world) isForeign(port *holdfastv1.Port) bool {
 	return port.GetTenant() != "" && port.Tenant != w.getTenant(port)
+}
+
+// isRestricted reports whether port is foreign, and makes no use of its network's trust.
+func (w world) isRestricted(port *holdfastv1.Port) bool {
+	return w.isForeign(port) && !port.PortSecurityDisabled && len(port.AllowedAddressPairs) == 0
 }
 
 // anyTenant is the tenant of every address before feature version 4.

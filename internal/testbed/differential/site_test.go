@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -61,10 +64,13 @@ func newSite(t *testing.T, featureVersion uint32) *site {
 	operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.Network{Id: "sentinel", Tenant: "sentinel", Cidrs: []string{"10.9.0.0/16"}})}
 	operations = append(operations, intenttest.Put(&holdfastv1.Network{Id: providerNetwork, Tenant: "sentinel", Cidrs: []string{"198.51.100.0/24"},
 		Dhcp: &holdfastv1.DHCP{Gateway: uplinkGateway.String()}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"}}))
+	metadataAPI, secretFile := httptest.NewServer(http.NotFoundHandler()), filepath.Join(t.TempDir(), "secret")
+	t.Cleanup(metadataAPI.Close)
+	require.NoError(t, os.WriteFile(secretFile, []byte("secret"), 0o600))
 	for hostIndex, host := range s.fabric.hosts {
 		operations = append(operations, intenttest.Put(&holdfastv1.Hypervisor{Id: fmt.Sprint("hv-", hostIndex), TunnelIp: getTunnelIP(hostIndex)}),
 			intenttest.Put(newSentinelPort(hostIndex, 0)), intenttest.Put(newSentinelPort(hostIndex, 1)))
-		_, err := s.AddAgent(host, "--bridge-mappings", "physical:br-ex")
+		_, err := s.AddAgent(host, "--bridge-mappings", "physical:br-ex", "--metadata-url", metadataAPI.URL, "--metadata-secret-file", secretFile)
 		require.NoError(t, err)
 	}
 	s.renewContext()
