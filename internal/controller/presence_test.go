@@ -65,6 +65,9 @@ func TestJSONRequestsWithBlankFieldsAreRejected(t *testing.T) {
 	status, body = callMethod("IntentService/Apply", protojson.MarshalOptions{EmitUnpopulated: true}.Format(
 		intenttest.NewRequest(intenttest.Put(&holdfastv1.Port{Id: "p", Network: "n", Mac: "02:00:00:00:00:01"}))))
 	require.Equal(t, http.StatusOK, status, body)
+	status, body = callMethod("IntentService/Apply", `{"operations": [{"put": {"port": {"id": "p", "network": "n", "mac": "02:00:00:00:00:01", "ips": [], "hypervisor": "",
+		"security_groups": [], "allowed_address_pairs": [], "port_security_disabled": false, "tenant": "", "migration_target": "", "labels": {}}}}]}`)
+	require.Equal(t, http.StatusOK, status, "every field of release 4: %s", body)
 	status, body = callMethod("IntentService/List", `{"kind": "security_rule", "tenant": "", "network": "", "hypervisor": "", "security_group": ""}`)
 	require.Equal(t, http.StatusOK, status, body)
 	var page struct{ Resources []json.RawMessage }

@@ -27,7 +27,19 @@ func allowsZeroValues(message protoreflect.Message, fields *Fields, isExport boo
 	case *holdfastv1.SecurityRule:
 		return isExport
 	case *holdfastv1.Port, *holdfastv1.FloatingIP:
-		return isExport || !slices.Contains(fields[:message.Descriptor().Fields().Len()], Absent)
+		return isExport || hasAllFields(message.Descriptor().Fields(), fields)
+	}
+	return true
+}
+
+// release5Fields are unknown to a stub that was generated for release 4.
+var release5Fields = []protoreflect.Name{"bandwidth", "disabled", "instance_id"}
+
+func hasAllFields(descriptors protoreflect.FieldDescriptors, fields *Fields) bool {
+	for index := range descriptors.Len() {
+		if fields[index] == Absent && !slices.Contains(release5Fields, descriptors.Get(index).Name()) {
+			return false
+		}
 	}
 	return true
 }
