@@ -1,4 +1,4 @@
-# A tenant whose guest boots from a cloud image: it gets its address from DHCP, and its key
+# A tenant whose guest boots from a cloud image: it gets its addresses from DHCP and SLAAC, and its key
 # and user data from the metadata service. It needs the hypervisors hv-0 and hv-1, whose
 # agents have --metadata-url, --metadata-secret-file and --bridge-mappings physical:BRIDGE.
 # Apply it with: holdfast apply -f examples/cloud-guest.yaml
@@ -12,8 +12,9 @@ network:
 network:
   id: shop
   tenant: shop
-  cidrs: [10.0.1.0/24]
+  cidrs: [10.0.1.0/24, "2001:db8:1::/64"]
   dhcp: {gateway: 10.0.1.1}
+  subnets: [{cidr: "2001:db8:1::/64", ipv6_address_mode: slaac}]
   metadata: true
 ---
 router:
@@ -21,6 +22,7 @@ router:
   tenant: shop
   interfaces:
     - {network: shop, ip: 10.0.1.1, mac: "02:00:00:00:01:01"}
+    - {network: shop, ip: "2001:db8:1::1", mac: "02:00:00:00:01:01"}
   # Source NAT. The first live hypervisor of the list holds the address.
   gateway: {network: internet, ips: [198.51.100.5], hypervisors: [hv-0, hv-1]}
 ---
@@ -29,11 +31,13 @@ security_group: {id: shop, tenant: shop}
 # The guest may open any connection, and accepts none. Metadata needs no rule.
 security_rule: {id: shop-egress, security_group: shop, direction: egress, protocol: any}
 ---
+security_rule: {id: shop-egress-ipv6, security_group: shop, direction: egress, protocol: any, ip_version: 6}
+---
 port:
   id: shop-0
   network: shop
   mac: "02:00:00:00:01:0a"
-  ips: [10.0.1.10]
+  ips: [10.0.1.10, "2001:db8:1::ff:fe00:10a"] # The second is what SLAAC derives from the MAC.
   hypervisor: hv-0
   security_groups: [shop]
   instance_id: 6f1c2a0e-9d3b-4c57-8a41-0b7e5d2f9c10

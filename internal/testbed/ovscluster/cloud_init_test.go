@@ -112,7 +112,7 @@ func (g *cloudGuest) renewLease(t *testing.T) {
 }
 
 func (g *cloudGuest) runCloudInit(t *testing.T, arguments string) {
-	require.NotContains(t, g.MustRun(t, "ip route"), "default")
+	require.NotContains(t, g.MustRun(t, "ip route show table all"), "default")
 	t.Log(g.runScript(t, fmt.Sprintf("python3 -B /scripts/run_cloud_init.py %s %s", metadataAddress, arguments)))
 }
 
@@ -164,7 +164,18 @@ func TestCloudInitGuest(t *testing.T) {
 	guest.waitForPing(t, remote)
 	clientEnd, serverEnd := guest.openPair(t, remote, 8080)
 	require.Equal(t, "198.51.100.5", serverEnd.RemoteAddr().(*net.TCPAddr).IP.String())
-	requireProgress := startDownload(t, serverEnd, clientEnd)
+	guest.waitForText(t, "ip -6 address show dev eth0 -tentative", port.Ips[1]+"/64", true)
+	guest.waitForText(t, "ip -6 route show default", "proto ra", true)
+	neighbor := s.addIPv6Machine(t, 1, network.Id, "10.0.1.11")
+	neighbor.port.PortSecurityDisabled = true
+	s.applyIntent(t, intenttest.Put(neighbor.port))
+	ipv6ClientEnd, ipv6ServerEnd := guest.openPair(t, neighbor, 8080)
+	downloads := []func(string){startDownload(t, serverEnd, clientEnd), startDownload(t, ipv6ServerEnd, ipv6ClientEnd)}
+	requireProgress := func(stage string) {
+		for index, requireDownloadProgress := range downloads {
+			requireDownloadProgress(fmt.Sprintf("%s, from %s", stage, []netip.Addr{remoteAddress, neighbor.ip}[index]))
+		}
+	}
 	requireProgress("before any fault")
 
 	leader, err := s.WaitForLeader(s.ctx)
@@ -173,8 +184,10 @@ func TestCloudInitGuest(t *testing.T) {
 	requireProgress("after the crash of the leader")
 	port.MigrationTarget = "hv-1"
 	s.applyIntent(t, intenttest.Put(port))
-	ovstest.WaitUntil(t, "the target has the connection", func() bool {
-		return strings.Contains(s.hosts[1].MustRun(t, "ovs-appctl dpctl/dump-conntrack"), "ESTABLISHED")
+	ovstest.WaitUntil(t, "the target has the connections", func() bool {
+		// The neighbor's port has no port security, and so no entries.
+		entries := s.hosts[1].MustRun(t, "ovs-appctl dpctl/dump-conntrack")
+		return strings.Contains(entries, "src="+port.Ips[0]) && strings.Contains(entries, "src="+port.Ips[1])
 	})
 	guest.links.switchHypervisor(t)
 	requireProgress("on the migration target")

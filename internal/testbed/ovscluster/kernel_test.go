@@ -28,6 +28,7 @@ func TestKernelDatapath(t *testing.T) {
 		"MoveWithoutATarget":                  testConnectionsKeepTheirDirectionInAMoveWithoutATarget,
 		"LargeCache":                          testLargeCache,
 		"GuestsBoot":                          testGuestsBoot,
+		"Sharing":                             testSharingBetweenTenants,
 		"Metadata":                            testMetadata,
 		"BandwidthLimitsAndDisabledPorts":     testBandwidthLimitsAndDisabledPorts,
 		"RoutedPacketsRespectTheMTU":          testRoutedPacketsRespectTheMTU,

@@ -119,3 +119,28 @@ func testBandwidthLimitsAndDisabledPorts(t *testing.T) {
 		require.NoError(t, err, "the connection continues")
 	})
 }
+
+func TestLimitsApplyToIPv6AndGateways(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newGatewaySite(t, 2)
+	s.addDualStackTenant(t)
+	router := newDualStackRouter()
+	router.Gateway = s.router.Gateway
+	s.applyIntent(t, intenttest.Put(router))
+	guest, far := s.addIPv6Machine(t, 0, "red-1", "10.0.1.10", "open6", "red-open"), s.addIPv6Machine(t, 1, "red-2", "10.0.2.10", "open6")
+	guest.waitForPing(t, far)
+	guest.waitForPing(t, s.remote)
+	guest.port.Bandwidth = &holdfastv1.Bandwidth{EgressKbps: limitedKbps, IngressKbps: limitedKbps, BurstKbit: limitedBurstKbit}
+	s.applyIntent(t, intenttest.Put(guest.port))
+	guest.requireLimit(t, far, far.ip, true)
+	far.requireLimit(t, guest, guest.ip, true)
+	guest.at("10.0.1.10").requireLimit(t, s.remote, remoteAddress, true)
+
+	guest.port.Disabled = true
+	s.applyIntent(t, intenttest.Put(guest.port))
+	require.False(t, guest.canSendDatagram(t, guest.ip, far, silenceDuration))
+	require.False(t, far.canSendDatagram(t, far.ip, guest, silenceDuration))
+	guest.MustRun(t, "ip -6 neighbor flush dev eth0")
+	require.False(t, guest.canPing(guest.at("2001:db8:1::1"), ""))
+	require.NotContains(t, guest.MustRun(t, "ip -6 neighbor show 2001:db8:1::1"), "lladdr", "the answer to a solicitation")
+}

@@ -2,6 +2,7 @@ package ovscluster
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +23,10 @@ func (s *site) addTenantsMachine(t *testing.T, tenant string, hostIndex int, net
 
 func TestSharingBetweenTenants(t *testing.T) {
 	clustertest.RunInParallel(t)
+	testSharingBetweenTenants(t)
+}
+
+func testSharingBetweenTenants(t *testing.T) {
 	s := newSite(t)
 	newNetwork := func(id, tenant, cidr string, trusted ...string) *holdfastv1.Operation {
 		return intenttest.Put(&holdfastv1.Network{Id: id, Tenant: tenant, Cidrs: []string{cidr}, Shared: len(trusted) > 0, TrustedTenants: trusted})
@@ -74,4 +79,39 @@ func TestSharingBetweenTenants(t *testing.T) {
 		ovstest.WaitUntil(t, "the gateway forwards", func() bool { return stranger.canPing(&machine{ip: remoteAddress}, "") })
 	})
 	s.requireCommand(t, 0, "2 of 2 switches match", "verify")
+}
+
+func TestSharingWithIPv6AndAGateway(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newGatewaySite(t, 2)
+	s.addDualStackTenant(t)
+	// The router of red connects red-1 and red-2, which now belongs to blue.
+	router, trusting, elsewhere := newDualStackRouter(), newDualStackNetwork(2, nil), newDualStackNetwork(2, nil)
+	router.Gateway = s.router.Gateway
+	trusting.Tenant, trusting.Shared, trusting.TrustedTenants, elsewhere.Id = "blue", true, []string{"red"}, "elsewhere"
+	// This member of red has the addresses of a port of blue.
+	namesake := newPort("elsewhere", netip.MustParseAddr("10.0.2.11"), "", "common")
+	namesake.Ips = append(namesake.Ips, "2001:db8:2::11")
+	s.applyIntent(t, slices.Concat(
+		newGroup("operator", "common", &holdfastv1.SecurityRule{Direction: "egress"}, &holdfastv1.SecurityRule{Direction: "egress", IpVersion: 6},
+			&holdfastv1.SecurityRule{Direction: "ingress", IpVersion: 6, RemoteGroup: "common"})[1:],
+		newGroup("blue", "blue", &holdfastv1.SecurityRule{Direction: "egress", IpVersion: 6}),
+		[]*holdfastv1.Operation{intenttest.Put(&holdfastv1.SecurityGroup{Id: "common", Tenant: "operator", Shared: true}),
+			intenttest.Put(trusting), intenttest.Put(elsewhere), intenttest.Put(router), intenttest.Put(namesake)})...)
+	red, blue := s.addIPv6Machine(t, 0, "red-1", "10.0.1.10", "common"), s.addIPv6Machine(t, 1, "red-2", "10.0.2.10", "common")
+	stranger, visitor := s.addIPv6Machine(t, 1, "red-2", "10.0.2.11", "blue"), s.createMachine(t, 0, "red-2", "10.0.2.12", "common").configureIPv6(t)
+	visitor.port.Tenant, visitor.port.AllowedAddressPairs = "red", []*holdfastv1.AddressPair{{Cidr: "2001:db8:2::100/128"}}
+	s.plugMachine(t, visitor, 0)
+	visitor.waitForLinkLocal(t)
+	visitor.MustRun(t, "ip address add 2001:db8:2::100/128 dev eth0 nodad preferred_lft 0")
+
+	members := []*machine{red, blue, visitor}
+	for index, member := range members {
+		member.requireConnection(t, members[(index+1)%len(members)], 80)
+		member.requireConnection(t, members[(index+2)%len(members)], 80)
+		stranger.requireNoConnection(t, member, 80)
+		s.requireSource(t, member, gatewayIP)
+	}
+	blue.requireConnection(t, visitor.at("2001:db8:2::100"), 80)
+	s.waitForCommand(t, 0, "2 of 2 switches match", "verify")
 }
