@@ -17,7 +17,7 @@ import (
 // This file writes the views that package slicing has deferred.
 
 // fleetSliceTurns keeps the slices of a fleet's agents from taking all cores, which separate hypervisors would not share.
-var fleetSliceTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+var fleetSliceTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
 type sliceState struct {
 	// table.writeLock guards scheduler and fence, which is that of the last write.

@@ -150,8 +150,12 @@ func (s *sender) scheduleChange(now time.Time, tenant uint32) {
 	if len(s.changed) == 0 {
 		return
 	}
-	release, deadline := s.tenants.AddChange(now, tenant, len(s.changed), s.pacer.GetRate())
-	s.changes.add(now, release, deadline, s.changed...)
+	release, deadline, interval := s.tenants.AddChange(now, tenant, len(s.changed), s.pacer.GetRate())
+	if interval >= minStaggeredInterval {
+		release = s.addStaggered(now, release, deadline, interval)
+	} else {
+		s.changes.add(now, release, deadline, s.changed...)
+	}
 	clear(s.changed)
 	s.changed = s.changed[:0]
 	if !release.After(now) {

@@ -38,6 +38,7 @@ type sender struct {
 	connections []*connection
 	// changed has the connections that the version in progress has changed.
 	changed []*connection
+	stagger stagger
 	changes changeQueue
 	// urgent has the connections whose frames need no budget.
 	urgent timedQueue

@@ -41,26 +41,29 @@ type tenantLoad struct {
 
 // AddChange records a change of tenant to width sessions, while packetRate packets per second can be sent. The change
 // must not be sent before release. Released changes are sent in the order of their deadlines, so none starves.
-func (t *TenantTable) AddChange(now time.Time, tenant uint32, width int, packetRate float64) (release, deadline time.Time) {
+// interval is the time between the tenant's releases, or 0 if the change does not wait for one.
+func (t *TenantTable) AddChange(now time.Time, tenant uint32, width int, packetRate float64) (release, deadline time.Time, interval time.Duration) {
 	release = now
 	widthDelay := min(time.Duration(float64(width)/packetRate*float64(time.Second)), maxWidthDelay)
 	if t.DeliveryRate == 0 {
-		return release, now.Add(widthDelay)
+		return release, now.Add(widthDelay), 0
 	}
 	load := t.getLoad(now, tenant)
 	load.deliveryRate += float64(width) / loadTimeConstant.Seconds()
 	// No tenant gets more than half of a slow link without sharing packets.
 	excess := load.deliveryRate/min(t.DeliveryRate, max(packetRate, minCPURate)/2) - 1
-	interval := time.Duration(min(max(excess/(fullIntervalLoad-1), 0), 1) * float64(MaxTenantInterval))
+	interval = time.Duration(min(max(excess/(fullIntervalLoad-1), 0), 1) * float64(MaxTenantInterval))
 	deadline = now.Add(interval)
 	if width >= minHeldWidth {
 		if !load.release.After(now) {
 			load.release = now.Add(interval)
 		}
 		release, deadline = load.release, load.release
+	} else {
+		interval = 0
 	}
 	t.current[tenant] = load
-	return release, deadline.Add(widthDelay)
+	return release, deadline.Add(widthDelay), interval
 }
 
 func (t *TenantTable) getLoad(now time.Time, tenant uint32) tenantLoad {
