@@ -27,3 +27,11 @@ With one controller and the load on four cores of a busy machine, 50,000/s were 
 With three controllers and the load on 16 cores of a quiet machine, beside another benchmark on the other 16, 50,000/s were offered for 200 s. Each 20 s had 47,700 to 50,900 a second for the first 100 s, and 41,200 to 47,600 after that, while the backlog grew to 10 s. A controller's peak was 3.0 GB. 0.1% of the calls failed with `failed_precondition`, probably for ports that the benchmark's own load had deleted.
 
 **There is no cliff, but 50,000/s for 10 minutes is not shown.** The apply loop was short in 95% of the samples, and the outcomes in 3%. Why the loop slows as the outcomes grow was not profiled; the index's cache misses and the checkpoints are the suspects, and sessions would remove both.
+
+## The sag was a trap in admission
+
+The apply loop needs 12 to 16 µs per change, with or without nine million outcomes, so at 50,000/s it is about 80% busy. Admission calls that a shortage, which alone delays only heavy tenants. But one stall of ten times a limit lowers every tenant's allowance, and the allowance grew again only without any shortage, which at that rate never came. The larger ordinary tenants stayed heavy for good.
+
+The allowance now also grows, by 6% per sample, while the pressure is below 5. `TestBusyClusterRegainsItsRateAfterAStall` had calls refused 8 s after a stall of half a second, and now has none above 20 ms.
+
+**Part of the backlog is the benchmark's.** Six ports each get 0.3% of the changes, in order. At 50,000/s that is one every 6.7 ms, which is less than an acknowledgement takes at that load. Their queues grow by about 700 changes a second in all, whatever the cluster's capacity.

@@ -19,6 +19,8 @@ const (
 	// per second. Below that they are not its cause.
 	minAllowance  = 2_500
 	minSevereWork = 100_000
+	// shortAllowanceGrowth, per sample, applies in a shortage that is far from severe.
+	shortAllowanceGrowth = 1.06
 
 	// The heavy tenants' rate, in work per second, starts at initialHeavyRate and follows their demand.
 	initialHeavyRate = 100_000
@@ -167,6 +169,9 @@ func (l *loadEstimator) adjustAllowance(current pressure) {
 		l.allowanceLimit = math.Inf(1)
 	case !l.isShort:
 		l.allowanceLimit *= l.getGrowth()
+	// A cluster near its capacity is always short, and would keep the limit of one stall forever.
+	case current.getMax() < severePressure/2:
+		l.allowanceLimit *= shortAllowanceGrowth
 	}
 }
 

@@ -479,3 +479,26 @@ func TestTenantWithinItsAllowanceRecoversFromABurstDuringABacklog(t *testing.T) 
 	})
 	assert.Less(t, c.maxLatency[1], 10*time.Millisecond)
 }
+
+func TestBusyClusterRegainsItsRateAfterAStall(t *testing.T) {
+	skipLongSimulation(t)
+	const tenantCount, perSecond, seconds = 22, 1000, 2
+	c := runCluster(t, 1, (8+seconds)*time.Second, func(c *testCluster) {
+		c.measureFrom = c.measureFrom.Add(8 * time.Second)
+		c.startLightLoad()
+		// Each is within its allowance, and together they keep the log busy for 83% of the time.
+		for tenant := range uint32(tenantCount) {
+			c.startOpenLoop(1+tenant, perSecond, smallCost)
+		}
+		for _, step := range []struct{ at, backlog time.Duration }{{time.Second, time.Second}, {1500 * time.Millisecond, 0}} {
+			time.AfterFunc(step.at, func() {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.backlog = step.backlog
+			})
+		}
+	})
+	for tenant := range uint32(tenantCount) {
+		assert.Less(t, c.maxLatency[1+tenant], 20*time.Millisecond, "tenant %d", 1+tenant)
+	}
+}
