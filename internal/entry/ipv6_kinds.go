@@ -69,16 +69,18 @@ type IPv6Route struct {
 	Connected   bool
 	Network     uint32
 	NextHop     IPv6
+	// IsExternal says that Network is that of the router's gateway.
+	IsExternal bool
 }
 
 // Encode returns the entry.
 func (r IPv6Route) Encode() Entry {
-	return newWideEntry(KindIPv6Route, encodeBool(r.Connected)<<8|uint64(r.Destination.Length), r.Destination.IP, uint64(r.Network), r.NextHop)
+	return newWideEntry(KindIPv6Route, encodeBool(r.IsExternal)<<9|encodeBool(r.Connected)<<8|uint64(r.Destination.Length), r.Destination.IP, uint64(r.Network), r.NextHop)
 }
 
 // IPv6Route decodes an entry of KindIPv6Route.
 func (e Entry) IPv6Route() IPv6Route {
-	return IPv6Route{e.getKeyPrefix(), e.Key>>8&1 == 1, uint32(e.Value), e.wide.Value().value}
+	return IPv6Route{e.getKeyPrefix(), e.Key>>8&1 == 1, uint32(e.Value), e.wide.Value().value, e.Key>>9&1 == 1}
 }
 
 // IPv6Rule, in PartitionRules, is a Rule for IPv6 connections. Its ICMP protocols stand for ICMPv6.
@@ -240,16 +242,18 @@ type IPv6Subnet struct {
 	DHCPServer
 	// Gateway is zero for the network's router.
 	Gateway IPv6
+	// IsProvider says that the gateways of routers use the CIDR and its Gateway as well.
+	IsProvider bool
 }
 
 // Encode returns the entry.
 func (s IPv6Subnet) Encode() Entry {
-	return newWideEntry(KindIPv6Subnet, uint64(s.CIDR.Length), s.CIDR.IP, uint64(s.Mode)<<48|s.DHCPServer.Encode().Value, s.Gateway)
+	return newWideEntry(KindIPv6Subnet, uint64(s.CIDR.Length), s.CIDR.IP, encodeBool(s.IsProvider)<<56|uint64(s.Mode)<<48|s.DHCPServer.Encode().Value, s.Gateway)
 }
 
 // IPv6Subnet decodes an entry of KindIPv6Subnet.
 func (e Entry) IPv6Subnet() IPv6Subnet {
-	return IPv6Subnet{e.getKeyPrefix(), AddressMode(e.Value >> 48), e.DHCPServer(), e.wide.Value().value}
+	return IPv6Subnet{e.getKeyPrefix(), AddressMode(e.Value >> 48), e.DHCPServer(), e.wide.Value().value, e.Value>>56 == 1}
 }
 
 // IPv6DNSServer, in PartitionServices, is the element at Index of the DNS servers of an IPv6Subnet.

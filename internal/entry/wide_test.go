@@ -31,9 +31,11 @@ func TestEscapedAndWideEntriesRoundTrip(t *testing.T) {
 	checkRoundTrip(t, KindIPv6VirtualPrefix, Entry.IPv6VirtualPrefix, IPv6VirtualPrefix{}, IPv6VirtualPrefix{host, MaxNetwork})
 	checkRoundTrip(t, KindIPv6Link, Entry.IPv6Link, IPv6Link{}, IPv6Link{65535, true})
 	checkRoundTrip(t, KindIPv6Candidate, Entry.IPv6Candidate, IPv6Candidate{}, IPv6Candidate{macMask, 255, host})
-	checkRoundTrip(t, KindIPv6Subnet, Entry.IPv6Subnet, IPv6Subnet{}, IPv6Subnet{host, ModeStatefulDHCPv6, DHCPServer{1<<32 - 1, 65535}, IPv6{1, 2}})
+	checkRoundTrip(t, KindIPv6Subnet, Entry.IPv6Subnet, IPv6Subnet{}, IPv6Subnet{host, ModeStatefulDHCPv6, DHCPServer{1<<32 - 1, 65535}, IPv6{1, 2}, true})
 	checkRoundTrip(t, KindIPv6DNSServer, Entry.IPv6DNSServer, IPv6DNSServer{}, IPv6DNSServer{host, 7, IPv6{1, 2}})
-	checkRoundTrip(t, KindIPv6Route, Entry.IPv6Route, IPv6Route{}, IPv6Route{IPv6Prefix{maxIPv6, 128}, true, MaxNetwork, IPv6{1, 2}})
+	checkRoundTrip(t, KindIPv6Route, Entry.IPv6Route, IPv6Route{}, IPv6Route{IPv6Prefix{maxIPv6, 128}, true, MaxNetwork, IPv6{1, 2}, true})
+	checkRoundTrip(t, KindIPv6Gateway, Entry.IPv6Gateway, IPv6Gateway{}, IPv6Gateway{MaxNetwork, 1<<32 - 1})
+	checkRoundTrip(t, KindIPv6LocalGateway, Entry.IPv6LocalGateway, IPv6LocalGateway{}, IPv6LocalGateway{LocalGateway{MaxSlot, MaxNetwork, MaxNetwork, 1<<32 - 1, false, true}, maxIPv6, 7})
 }
 
 func TestEntriesOfALaterReleaseAreInvalid(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 // The files feature_ipv6*.go declare IPv6. Its packets share the tables of the security groups and of switching with IPv4. They
 // have their own wherever an address is looked up, because RegisterNeighborIPv6 overlaps registers of IPv4. It is 0 in all shared
-// tables but TableLearned. docs/internals/pipeline.md follows a packet, and journal/ipv6.md compares the alternatives.
+// tables but TableOutbound and TableLearned. docs/internals/pipeline.md follows a packet, and journal/ipv6.md compares the alternatives.
 
 // The tables of IPv6.
 const (
@@ -76,6 +76,19 @@ const (
 	shapeIPv6Destination
 	shapeIPv6OwnClaim
 	shapeIPv6Transfer
+	shapeIPv6GatewayDefault
+	shapeIPv6GatewayExit
+	shapeIPv6GatewayNextHop
+	shapeIPv6ProviderCIDR
+	shapeIPv6ProviderGateway
+	shapeIPv6ProviderOutput
+	shapeIPv6GatewayOutbound
+	shapeIPv6GatewayInput
+	shapeIPv6GatewayOwn
+	shapeIPv6GatewayRouting
+	shapeIPv6GatewaySolicitation
+	shapeIPv6GatewayReflection
+	shapeIPv6GatewayLocalSolicitation
 )
 
 // The requests for IPv6 packets.
@@ -84,7 +97,7 @@ const (
 	RequestIPv6Configuration Request = 32 + iota
 	// RequestIPv6Solicitation has a neighbor solicitation that the switch cannot pass to one port.
 	RequestIPv6Solicitation
-	// RequestIPv6Router has a packet whose hop limit has expired, or a link-local ping for the router.
+	// RequestIPv6Router has a packet whose hop limit has expired, or one for the router that the switch does not answer.
 	RequestIPv6Router
 	// RequestIPv6Oversized has a routed packet that is longer than the MTU in RegisterIPv6MTU.
 	RequestIPv6Oversized
@@ -171,7 +184,7 @@ var ipv6Feature = func() feature {
 		wideTemplates: map[shape]wideTemplate{},
 		entries:       map[entry.Kind]entryDeclaration{},
 	}
-	for _, part := range []*feature{&ipv6PortFeature, &ipv6SecurityFeature, &ipv6DiscoveryFeature, &ipv6RoutingFeature} {
+	for _, part := range []*feature{&ipv6PortFeature, &ipv6SecurityFeature, &ipv6DiscoveryFeature, &ipv6RoutingFeature, &ipv6GatewayFeature} {
 		joined.staticRules = append(joined.staticRules, part.staticRules...)
 		maps.Copy(joined.wideTemplates, part.wideTemplates)
 		maps.Copy(joined.entries, part.entries)

@@ -54,10 +54,11 @@ var (
 
 // reflectSolicitation turns a guest's solicitation for the router into one from the router, which teaches the guest its MAC (RFC 4861,
 // section 7.2.3). Without it, a guest whose entry has expired would lose its router while the agent is down.
-var reflectSolicitation = append([]Action{
+// It needs the router's MAC as the destination, and its address in RegisterNeighborIPv6.
+var reflectSolicitation = []Action{
 	Push{FieldEthSource}, Move{FieldEthDestination, FieldEthSource}, Move{FieldEthDestination, FieldNeighborSourceMAC}, Pop{FieldEthDestination},
 	Move{FieldSourceIPv6, FieldDestinationIPv6}, Move{FieldSourceIPv6, FieldNeighborTarget}, Move{RegisterNeighborIPv6, FieldSourceIPv6},
-}, deliverIPv6Answer...)
+}
 
 // ipv6DiscoveryFeature resolves addresses, and checks and forwards the neighbor messages. The agent's meter precedes each multicast to a physical network.
 var ipv6DiscoveryFeature = feature{
@@ -83,7 +84,7 @@ var ipv6DiscoveryFeature = feature{
 
 			{Table: TableIPv6Neighbors},
 			{TableIPv6Resolved, priorityGuard, []Match{matchExact(RegisterLookup, lookupOwner)}, nil},
-			newSolicitationRule(3, slices.Concat(newRequest(RequestIPv6Solicitation), reflectSolicitation), matchRouterKind, matchFromLocalPort, matchIPv6Multicast),
+			newSolicitationRule(3, slices.Concat(newRequest(RequestIPv6Solicitation), reflectSolicitation, deliverIPv6Answer), matchRouterKind, matchFromLocalPort, matchIPv6Multicast),
 			newSolicitationRule(2, newRequest(RequestIPv6Solicitation), matchRouterKind, matchFromLocalPort),
 			newSolicitationRule(2, []Action{Resubmit{TableLearned}}, matchExact(registerIPv6Kind, kindVirtual)),
 			// The physical network does not return the message, so the agent passes it to the local ports with a pair for the address.

@@ -53,12 +53,14 @@ var ipv6RoutingFeature = feature{
 		},
 		// rank is twice the prefix length, plus 1 if the route is connected.
 		shapeIPv6Route: func(router, rank uint64, destination Bits, network uint64, nextHop Bits) Rule {
-			var loadNextHop Action = SetWideField{RegisterNeighborIPv6, nextHop}
-			if rank&1 == 1 {
-				loadNextHop = Move{FieldDestinationIPv6, RegisterNeighborIPv6}
+			rule := newIPv6Rule(TableIPv6Routes, priorityRouteBase+uint16(rank), appendWidePrefix([]Match{matchExact(RegisterRouter, router)}, FieldDestinationIPv6, destination, uint8(rank>>1)),
+				DecrementTTL{}, SetField{RegisterNetwork, network}, SetWideField{RegisterNeighborIPv6, nextHop}, Resubmit{TableIPv6Neighbors})
+			if network == externalRoute {
+				rule.Actions = []Action{Resubmit{TableGatewayExit}}
+			} else if rank&1 == 1 {
+				rule.Actions[2] = Move{FieldDestinationIPv6, RegisterNeighborIPv6}
 			}
-			return newIPv6Rule(TableIPv6Routes, priorityRouteBase+uint16(rank), appendWidePrefix([]Match{matchExact(RegisterRouter, router)}, FieldDestinationIPv6, destination, uint8(rank>>1)),
-				DecrementTTL{}, SetField{RegisterNetwork, network}, loadNextHop, Resubmit{TableIPv6Neighbors})
+			return rule
 		},
 		shapeIPv6RouterOutput: func(network, _ uint64, _ Bits, mac uint64, _ Bits) Rule {
 			return Rule{TableIPv6RouterOutput, priorityNormal, []Match{matchExact(RegisterNetwork, network)},
@@ -89,6 +91,9 @@ var ipv6RoutingFeature = feature{
 		entry.KindIPv6Route: {
 			func(record entry.Record) flowList {
 				router, route := record.Partition.Number(), record.IPv6Route()
+				if route.IsExternal {
+					return compileIPv6GatewayRoute(uint64(router), route)
+				}
 				flows := flowList{NewIPv6Route(router, route)}
 				if route.Connected {
 					flows[1] = newWideFlow(shapeIPv6DomainPrefix, uint64(router), uint64(route.Destination.Length), route.Destination.IP, uint64(route.Network), entry.IPv6{})
@@ -108,7 +113,7 @@ var ipv6RoutingFeature = feature{
 				network, link, flows := uint64(record.Partition.Number()), record.IPv6Link(), make([]Flow, 0, len(list))
 				var rank uint64
 				if link.IsProvider {
-					flows, rank = append(flows, newFlow(shapeIPv6Physical, network, 0, 0)), 1
+					flows, rank = append(flows, newFlow(shapeIPv6Physical, network, 0, 0), newFlow(shapeIPv6ProviderOutput, network, 0, 0)), 1
 				}
 				if mtu := uint64(link.MTU); mtu != 0 {
 					flows = append(flows, newFlow(shapeIPv6SourceMTU, network, rank, mtu), newFlow(shapeIPv6EqualMTU, network, rank<<32|mtu, 0), newFlow(shapeIPv6CheckedMTU, network, rank, mtu))

@@ -240,7 +240,7 @@ func (r *Router) addToIndexes(t *transaction, current *operation) *Error {
 			return err
 		}
 	}
-	if err := t.resolveIPv6Routes(r); err != nil {
+	if err := t.resolveIPv6Routes(r, external); err != nil {
 		return err
 	}
 	if err := t.chargeWork(len(r.ConnectedRoutes) + len(r.GetIPv6().ConnectedRoutes)); err != nil || !t.isEnforcing {

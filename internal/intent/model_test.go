@@ -207,7 +207,7 @@ func (m model) isValid() bool {
 					return netip.MustParsePrefix(cidr).Contains(netip.MustParseAddr(route.NextHop))
 				})
 				check(containsAddress(cidrs, route.NextHop) ||
-					!isInternal && containsAddress(getCIDRs(gateway.GetNetwork()), route.NextHop) && !slices.Contains(gateway.GetIps(), route.NextHop))
+					!isInternal && len(selectFamily(gateway.GetIps(), route.NextHop)) > 0 && containsAddress(getCIDRs(gateway.GetNetwork()), route.NextHop) && !slices.Contains(gateway.GetIps(), route.NextHop))
 				for _, attachment := range kind.Router.Interfaces {
 					check(attachment.Ip != route.NextHop)
 				}

@@ -18,6 +18,8 @@ type Gateway struct {
 	NetworkTenant  uint32
 	IP             entry.IP
 	IsSNATDisabled bool
+	// ipv6 has at most one address.
+	ipv6 IPv6List[entry.IPv6]
 	// Candidates is in the order of priority.
 	Candidates []Binding
 	// FormerTunnelIPs has the hypervisors that have left Candidates, the latest first.
@@ -69,13 +71,14 @@ func (g *Gateway) countEntries() int {
 	if g == nil {
 		return 0
 	}
-	return gatewayEntryCount + len(g.Candidates) + maxFormerGatewayHypervisors
+	return gatewayEntryCount + gatewayIPv6EntryCount*len(g.ipv6.Items) + len(g.Candidates) + maxFormerGatewayHypervisors
 }
 
 func (g *Gateway) visitFields(v fieldVisitor) {
 	visitVarint(v, &g.Network)
 	visitVarint(v, &g.NetworkTenant)
 	v.visitIP(&g.IP)
+	g.ipv6.visitFields(v, v.visitIPv6)
 	v.visitBool(&g.IsSNATDisabled)
 	for i := range visitLength(v, &g.Candidates) {
 		g.Candidates[i].visitFields(v)
@@ -99,6 +102,10 @@ func (p *parser) parseGateway(source *holdfastv1.Gateway) *Gateway {
 	gateway := &Gateway{IsSNATDisabled: source.SnatDisabled}
 	const familyCount = 2
 	for i := range p.checkCount("gateway.ips", len(source.Ips), familyCount) {
+		if isIPv6Text(source.Ips[i]) {
+			p.parseGatewayIPv6(i, source.Ips[i], gateway)
+			continue
+		}
 		path := newElementField("gateway.ips", i, "")
 		ip := p.parseIP(path, source.Ips[i])
 		if gateway.IP != 0 {
@@ -108,6 +115,8 @@ func (p *parser) parseGateway(source *holdfastv1.Gateway) *Gateway {
 	}
 	if len(source.Ips) == 0 {
 		p.rejectValue(field{name: "gateway.ips"}, "", "is required")
+	} else if gateway.IP == 0 {
+		p.rejectValue(field{name: "gateway.ips"}, source.Ips[0], "needs an IPv4 address as well, which names the gateway's MAC and elects its holder")
 	}
 	gateway.Candidates = make([]Binding, p.checkCount("gateway.hypervisors", len(source.Hypervisors), MaxGatewayHypervisors))
 	for i := range gateway.Candidates {
@@ -128,7 +137,7 @@ func (g *Gateway) export(s *Snapshot) *holdfastv1.Gateway {
 	if g == nil {
 		return nil
 	}
-	exported := &holdfastv1.Gateway{Network: s.GetID(KindNetwork, g.Network), Ips: []string{g.IP.String()}, SnatDisabled: g.IsSNATDisabled}
+	exported := &holdfastv1.Gateway{Network: s.GetID(KindNetwork, g.Network), Ips: mergeFamilies([]string{g.IP.String()}, &g.ipv6, entry.IPv6.String), SnatDisabled: g.IsSNATDisabled}
 	for _, candidate := range g.Candidates {
 		exported.Hypervisors = append(exported.Hypervisors, s.GetID(KindHypervisor, candidate.Hypervisor))
 	}
@@ -157,6 +166,9 @@ func (g *Gateway) listIndexKeys(keys *keyList, routerID string, retained retaine
 	keys.add(tableNetworkGateways, newNameKey(g.Network, routerID))
 	keys.add(tableMACs, newMACKey(g.Network, entry.GetFloatingMAC(g.IP)))
 	keys.add(tableIPs, newPairKey(g.Network, uint32(g.IP)))
+	for _, ip := range g.ipv6.Items {
+		keys.add(tableIPs, newAddressKey(g.Network, ip.Addr()))
+	}
 	for _, candidate := range g.Candidates {
 		keys.add(tableHypervisorGateways, newNameKey(candidate.Hypervisor, routerID))
 		if candidate.Slot != 0 && !retained.slot {
@@ -195,7 +207,10 @@ func (t *transaction) addGateway(router *Router, current *operation) (*Network, 
 	if network.Provider == nil {
 		return nil, newConflict("gateway.network", network.ID, "is not a provider network")
 	}
-	if err := t.claimPublicIP(newElementField("gateway.ips", 0, ""), network, gateway.IP, router); err != nil {
+	if err := t.claimPublicIP(newElementField("gateway.ips", gateway.ipv6.getIPv4Position(0), ""), network, gateway.IP, router); err != nil {
+		return nil, err
+	}
+	if err := t.claimGatewayIPv6(gateway, network); err != nil {
 		return nil, err
 	}
 	t.putKey(tableNetworkGateways, newNameKey(network.Number, router.ID), nil)
@@ -275,7 +290,7 @@ func (g *Gateway) countRouterEntries() int {
 	if g == nil {
 		return 0
 	}
-	return 1 + len(g.Candidates) + len(g.FormerTunnelIPs)
+	return 1 + len(g.ipv6.Items) + len(g.Candidates) + len(g.FormerTunnelIPs)
 }
 
 // GetGatewayAddress returns the IPv4 address of r.Gateway, with an owner that does not depend on the hypervisor that holds it.

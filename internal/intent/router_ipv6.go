@@ -54,6 +54,7 @@ func (r *Router) visitIPv6(v fieldVisitor) {
 		visitVarint(v, &route.Network)
 		if v.visitBool(&route.Connected); !route.Connected {
 			v.visitIPv6(&route.NextHop)
+			v.visitBool(&route.IsExternal)
 		}
 	}
 	for i := range visitLength(v, &r.IPv6.ConnectedRoutes) {
@@ -135,15 +136,19 @@ func (r *Router) findConnectedNetwork(address netip.Addr) uint32 {
 }
 
 // resolveIPv6Routes sets the network of each static route. The addresses of the router's interfaces must be in the index.
-func (t *transaction) resolveIPv6Routes(router *Router) *Error {
+// external is the network of its gateway, or nil.
+func (t *transaction) resolveIPv6Routes(router *Router, external *Network) *Error {
 	routes := &router.GetIPv6().StaticRoutes
 	for i := range routes.Items {
 		route, path := &routes.Items[i], newElementField("routes", int(routes.positions[i]), "next_hop")
 		route.Network = router.findConnectedNetwork(route.NextHop.Addr())
+		if route.IsExternal = route.Network == 0 && !router.Gateway.GetIPv6().IsZero() && external.findPrefix(route.NextHop.Addr()).IsValid(); route.IsExternal {
+			route.Network = external.Number
+		}
 		if route.Network == 0 {
 			return newConflict(path.String(), route.NextHop, "is outside the cidrs of the networks in which the router has an IPv6 address")
 		}
-		if kind, _ := t.GetAddressOwner(route.Network, route.NextHop.Addr()); kind == KindRouter {
+		if kind, id := t.GetAddressOwner(route.Network, route.NextHop.Addr()); kind == KindRouter && id == router.ID {
 			return newError(Code_INVALID_ARGUMENT, path.String(), route.NextHop, "is an address of the router itself")
 		}
 	}

@@ -90,6 +90,8 @@ type Switch struct {
 	learnedRules []flow.Rule
 	// ResolveNeighbor, unless nil, answers flow.RequestResolve in the agent's stead. It returns 0 if it does not know the MAC.
 	ResolveNeighbor func(network uint32, ip entry.IP) entry.MAC
+	// ResolveIPv6Neighbor does the same for flow.RequestIPv6Resolve.
+	ResolveIPv6Neighbor func(network uint32, ip entry.IPv6) entry.MAC
 }
 
 // NewSwitch indexes a copy of flows.
@@ -132,7 +134,7 @@ func (e *execution) recordOutput(port uint32) {
 	fields, result := &e.fields, &e.result
 	switch inPort := uint32(fields[flow.FieldInPort].Low); port {
 	case flow.PortAgent:
-		if !e.resumeWithNeighbor() && result.Verdict == Dropped {
+		if !e.resumeWithNeighbor() && !e.resumeWithIPv6Neighbor() && result.Verdict == Dropped {
 			result.Verdict, result.Request, result.Packet = Requested, e.getRequest(), e.packet
 		}
 		return
@@ -170,6 +172,20 @@ func (e *execution) resumeWithNeighbor() bool {
 		e.fields[flow.FieldEthDestination].Low = uint64(mac)
 		e.fields.Set(e.fields.FindRequestField(), flow.Bits{})
 		e.executeTables(flow.TableResolved, false)
+	}
+	return mac != 0
+}
+
+// resumeWithIPv6Neighbor is resumeWithNeighbor for IPv6.
+func (e *execution) resumeWithIPv6Neighbor() bool {
+	if e.ResolveIPv6Neighbor == nil || e.getRequest() != flow.RequestIPv6Resolve {
+		return false
+	}
+	key := flow.LearnedKey{Network: uint32(e.fields[flow.RegisterNetwork].Low), IPv6: entry.IPv6(e.fields.Get(flow.RegisterNeighborIPv6))}
+	mac := e.ResolveIPv6Neighbor(key.Network, key.IPv6)
+	if mac != 0 {
+		next, _ := e.executeActions(key.NewRule([]entry.MAC{mac}).Actions)
+		e.executeTables(next, false)
 	}
 	return mac != 0
 }

@@ -9,6 +9,9 @@ import (
 func (c *derivation) addGateway(router *intent.Router) {
 	gateway, partition := router.Gateway, entry.NewPartitionID(entry.PartitionRouter, router.Number)
 	c.addEntry(partition, entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())
+	if !gateway.GetIPv6().IsZero() {
+		c.addIPv6Gateway(partition, router)
+	}
 	for index, tunnelIP := range gateway.FormerTunnelIPs {
 		c.addEntry(partition, entry.GatewayCandidate{Index: uint8(index), IsFormer: true, TunnelIP: tunnelIP}.Encode())
 	}

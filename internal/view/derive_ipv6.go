@@ -19,7 +19,7 @@ func (c *derivation) addIPv6Network(network *intent.Network) {
 	for _, cidr := range network.IPv6.CIDRs.Items {
 		subnet := network.IPv6.FindSubnet(cidr)
 		options := entry.DHCPServer{LeaseSeconds: cmp.Or(subnet.LeaseSeconds, defaultLeaseSeconds), MTU: network.GetAdvertisedMTU(subnet)}
-		c.addEntry(services, entry.IPv6Subnet{CIDR: cidr, Mode: subnet.Mode, DHCPServer: options, Gateway: subnet.Gateway}.Encode())
+		c.addEntry(services, entry.IPv6Subnet{CIDR: cidr, Mode: subnet.Mode, DHCPServer: options, Gateway: subnet.Gateway, IsProvider: network.Provider != nil}.Encode())
 		for index, server := range subnet.DNSServers {
 			c.addEntry(services, entry.IPv6DNSServer{CIDR: cidr, Index: uint8(index), IP: server}.Encode())
 		}
@@ -38,6 +38,16 @@ func (c *derivation) addIPv6Router(partition entry.PartitionID, router *intent.R
 	}
 	for _, route := range slices.Concat(router.IPv6.ConnectedRoutes, router.IPv6.StaticRoutes.Items) {
 		c.addEntry(partition, route.Encode())
+	}
+}
+
+// addIPv6Gateway needs a router whose gateway has an IPv6 address instead.
+func (c *derivation) addIPv6Gateway(partition entry.PartitionID, router *intent.Router) {
+	gateway := router.Gateway
+	c.addEntry(partition, entry.IPv6Gateway{Network: gateway.Network, IP: gateway.IP}.Encode())
+	for _, candidate := range gateway.Candidates {
+		local := entry.LocalGateway{Slot: candidate.Slot, Router: router.Number, Network: gateway.Network, IP: gateway.IP, IsSoleCandidate: len(gateway.Candidates) == 1}
+		c.addEntry(entry.NewPartitionID(entry.PartitionLocalPorts, candidate.Hypervisor), entry.IPv6LocalGateway{LocalGateway: local, IPv6: gateway.GetIPv6(), TunnelIP: candidate.TunnelIP}.Encode())
 	}
 }
 

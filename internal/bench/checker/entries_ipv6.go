@@ -15,7 +15,15 @@ func emitIPv6Entries(resource intent.Resource, id entry.PartitionID, emit func(e
 		if isProvider := resource.Provider != nil; resource.IPv6 != nil && isProvider == (id.Kind() == entry.PartitionServices) {
 			emit(entry.IPv6Link{MTU: computeIPv6MTU(resource), IsProvider: isProvider}.Encode())
 		}
+		for _, cidr := range resource.GetIPv6().CIDRs.Items {
+			if resource.Provider != nil && id.Kind() == entry.PartitionServices {
+				emit(entry.IPv6Subnet{CIDR: cidr, Gateway: resource.IPv6.FindSubnet(cidr).Gateway, IsProvider: true}.Encode())
+			}
+		}
 	case *intent.Router:
+		if !resource.Gateway.GetIPv6().IsZero() {
+			emitIPv6Gateway(resource, id, emit)
+		}
 		if resource.IPv6 != nil {
 			emitIPv6Router(resource, id, emit)
 		}
@@ -65,6 +73,19 @@ func emitIPv6Router(router *intent.Router, id entry.PartitionID, emit func(entry
 	if id.Kind() == entry.PartitionRouter {
 		for _, route := range slices.Concat(router.IPv6.ConnectedRoutes, router.IPv6.StaticRoutes.Items) {
 			emit(route.Encode())
+		}
+	}
+}
+
+func emitIPv6Gateway(router *intent.Router, id entry.PartitionID, emit func(entry.Entry)) {
+	gateway := router.Gateway
+	if id.Kind() == entry.PartitionRouter {
+		emit(entry.IPv6Gateway{Network: gateway.Network, IP: gateway.IP}.Encode())
+	}
+	for _, candidate := range gateway.Candidates {
+		if id == entry.NewPartitionID(entry.PartitionLocalPorts, candidate.Hypervisor) {
+			local := entry.LocalGateway{Slot: candidate.Slot, Router: router.Number, Network: gateway.Network, IP: gateway.IP, IsSoleCandidate: len(gateway.Candidates) == 1}
+			emit(entry.IPv6LocalGateway{LocalGateway: local, IPv6: gateway.GetIPv6(), TunnelIP: candidate.TunnelIP}.Encode())
 		}
 	}
 }

@@ -3,6 +3,7 @@ package packettrace
 import (
 	"fmt"
 	"iter"
+	"net/netip"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -37,7 +38,7 @@ func findGateway(snapshot *intent.Snapshot, network uint32) *intent.Router {
 }
 
 // describeGateway names the gateway of router, which the packet leaves with the source ip.
-func describeGateway(router *intent.Router, ip entry.IP) string {
+func describeGateway(router *intent.Router, ip netip.Addr) string {
 	description := fmt.Sprintf("%s through the gateway of router %s", ip, router.ID)
 	if len(router.Gateway.Candidates) > 1 {
 		description += ", unless another of its hypervisors has taken over"

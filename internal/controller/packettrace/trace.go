@@ -98,11 +98,12 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 	case trace.Requested:
 		response.Verdict, response.Reason = "answered", fmt.Sprintf("The agent of %s %s.", lastHop.hypervisor.ID, last.Request)
 		isOutbound := slices.ContainsFunc(last.Steps, func(step trace.Step) bool { return step.Table == flow.TableOutbound })
-		if isOutbound && !lastHop.hasVirtualNextHop() {
+		if isOutbound && last.Request != flow.RequestIPv6Router && !lastHop.hasVirtualNextHop() {
 			response.ProviderNetwork = lastHop.nextHopNetwork
-			origin := fmt.Sprint("floating IP ", last.Packet.SourceIP)
+			sourceIP, _ := last.Packet.GetAddresses()
+			origin := fmt.Sprint("floating IP ", sourceIP)
 			if slices.ContainsFunc(last.Steps, func(step trace.Step) bool { return step.Table == flow.TableGatewayOutbound }) {
-				origin = describeGateway(findGateway(snapshot, source.Network), last.Packet.SourceIP)
+				origin = describeGateway(findGateway(snapshot, source.Network), sourceIP)
 			}
 			response.Verdict, response.Reason = "external", fmt.Sprintf("The packet leaves %s for the physical network, from %s.", lastHop.hypervisor.ID, origin)
 		} else if last.Request == flow.RequestResolve || last.Request == flow.RequestIPv6Resolve {
@@ -195,12 +196,21 @@ type hop struct {
 	// nextHop is the last address whose MAC the switch has asked for. nextHopNetwork is 0 if there was none.
 	nextHop        entry.IP
 	nextHopNetwork uint32
+	// ipv6NextHop replaces nextHop for an IPv6 packet.
+	ipv6NextHop entry.IPv6
 }
 
 func newHop(snapshot *intent.Snapshot, hypervisor string, records iter.Seq[entry.Record]) *hop {
 	h := &hop{snapshot: snapshot, hypervisor: snapshot.FindResource(intent.KindHypervisor, hypervisor).GetMetadata()}
 	compiler := pipeline.New()
 	h.table = trace.NewSwitch(compiler.Compile(records))
+	h.table.ResolveIPv6Neighbor = func(network uint32, ip entry.IPv6) entry.MAC {
+		h.ipv6NextHop, h.nextHopNetwork = ip, network
+		if mac := findIPv6MAC(snapshot, network, ip); mac != 0 && findHypervisorOfMAC(snapshot, network, mac) != "" {
+			return mac
+		}
+		return 0
+	}
 	h.table.SetLearnedRules(listHeldGateways(records))
 	h.table.ResolveNeighbor = func(network uint32, ip entry.IP) entry.MAC {
 		h.nextHop, h.nextHopNetwork = ip, network
@@ -212,6 +222,9 @@ func newHop(snapshot *intent.Snapshot, hypervisor string, records iter.Seq[entry
 
 func (h *hop) hasVirtualNextHop() bool {
 	network, found := h.snapshot.FindResource(intent.KindNetwork, h.snapshot.GetID(intent.KindNetwork, h.nextHopNetwork)).(*intent.Network)
+	if found && !h.ipv6NextHop.IsZero() {
+		return isVirtualIPv6(h.snapshot, network, h.ipv6NextHop)
+	}
 	return found && isVirtualIP(h.snapshot, network, h.nextHop)
 }
 

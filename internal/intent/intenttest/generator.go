@@ -206,8 +206,8 @@ func (g *Generator) generateRouter() *holdfastv1.Router {
 			}
 		}
 	}
-	g.addRouterIPv6(router)
 	g.addGateway(router)
+	g.addRouterIPv6(router)
 	return router
 }
 

@@ -86,6 +86,12 @@ func (g *Generator) addRouterIPv6(router *holdfastv1.Router) {
 		return
 	}
 	connected := map[string]bool{}
+	if gateway := router.Gateway; gateway != nil {
+		gateway.Ips = selectIPv4(gateway.Ips)
+		if ip := gateway.Ips[0]; g.hasIPv6For(gateway.Network, ip) && v6.drawChance(80) {
+			gateway.Ips, connected[convertToIPv6(ip+"/24")] = insertElement(v6, gateway.Ips, convertToIPv6(ip)), true
+		}
+	}
 	for index, attachment := range slices.Clone(router.Interfaces) {
 		if !g.hasIPv6For(attachment.Network, attachment.Ip) || v6.drawChance(20) {
 			continue
@@ -153,8 +159,9 @@ func NewIPv6Request() *holdfastv1.ApplyRequest {
 		Put(&holdfastv1.Network{Id: "six", Tenant: "six", Cidrs: []string{"2001:db8:600::/64"}, Subnets: []*holdfastv1.Subnet{
 			{Cidr: "2001:db8:600::/64", Ipv6AddressMode: "slaac", Dhcp: &holdfastv1.DHCP{DnsServers: []string{"2001:db8:53::1"}}},
 		}}),
-		Put(&holdfastv1.Network{Id: "six-public", Tenant: "host", Cidrs: []string{"2001:db8:601::/64"}, Shared: true, Provider: &holdfastv1.Provider{PhysicalNetwork: "six"}}),
-		Put(&holdfastv1.Router{Id: "six", Tenant: "six", Interfaces: []*holdfastv1.RouterInterface{{Network: "six", Ip: "2001:db8:600::1", Mac: "02:00:00:00:06:01"}}}),
+		Put(&holdfastv1.Network{Id: "six-public", Tenant: "host", Cidrs: []string{"2001:db8:601::/64", "198.18.6.0/24"}, Shared: true, Provider: &holdfastv1.Provider{PhysicalNetwork: "six"}}),
+		Put(&holdfastv1.Router{Id: "six", Tenant: "six", Interfaces: []*holdfastv1.RouterInterface{{Network: "six", Ip: "2001:db8:600::1", Mac: "02:00:00:00:06:01"}},
+			Gateway: &holdfastv1.Gateway{Network: "six-public", Ips: []string{"198.18.6.1", "2001:db8:601::1"}, Hypervisors: []string{hypervisor}}}),
 		Put(&holdfastv1.SecurityGroup{Id: "six", Tenant: "six"}),
 		Put(&holdfastv1.SecurityRule{Id: "six", SecurityGroup: "six", Direction: "ingress", IpVersion: 6, RemoteGroup: "six"}),
 		Put(&holdfastv1.Port{

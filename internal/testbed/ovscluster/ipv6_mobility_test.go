@@ -114,7 +114,7 @@ func testIPv6VirtualIP(t *testing.T) {
 	holder.MustRun(t, "ip link add second up link eth0 address %s type macvlan", deviceMAC)
 	holder.MustRun(t, "ip address add %s/64 dev second nodad noprefixroute", silentIP)
 	holder.MustRun(t, "ip -6 route add 2001:db8:1::/64 dev second table 7")
-	holder.MustRun(t, "ip -6 route add default via 2001:db8:1::1 dev second onlink table 7")
+	holder.MustRun(t, "ip -6 route add default via %s dev second table 7", getLinkLocal("02:00:0a:00:01:01"))
 	holder.MustRun(t, "ip -6 rule add from %s table 7", silentIP)
 	far.waitForHolder(t, netip.MustParseAddr(silentIP), holder)
 	near.waitForHolder(t, netip.MustParseAddr(silentIP), holder)

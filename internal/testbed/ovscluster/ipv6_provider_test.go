@@ -20,12 +20,16 @@ func (s *providerSite) addProviderIPv6(t *testing.T, mode string) (router, remot
 	router.setIPv6Option(t, "conf/all/forwarding", "1")
 	router.MustRun(t, "ip address add %s/64 dev eth0 nodad", router.ip)
 	router.MustRun(t, "ip address add %s/128 dev lo", remote.ip)
-	s.applyIntent(t, intenttest.Put(&holdfastv1.Network{
-		Id: "public", Tenant: "red", Cidrs: []string{"198.51.100.0/24", "2001:db8:100::/64"}, Shared: true, Mtu: 1400, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"},
-		Dhcp:    &holdfastv1.DHCP{Gateway: s.outside.ip.String()},
-		Subnets: []*holdfastv1.Subnet{{Cidr: "2001:db8:100::/64", Ipv6AddressMode: mode, Dhcp: &holdfastv1.DHCP{Gateway: router.ip.String()}}},
-	}))
+	s.applyIntent(t, intenttest.Put(newPublicIPv6Network(mode)))
 	return router, remote
+}
+
+func newPublicIPv6Network(mode string) *holdfastv1.Network {
+	return &holdfastv1.Network{
+		Id: "public", Tenant: "red", Cidrs: []string{"198.51.100.0/24", "2001:db8:100::/64"}, Shared: true, Mtu: 1400, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"},
+		Dhcp:    &holdfastv1.DHCP{Gateway: "198.51.100.1"},
+		Subnets: []*holdfastv1.Subnet{{Cidr: "2001:db8:100::/64", Ipv6AddressMode: mode, Dhcp: &holdfastv1.DHCP{Gateway: "2001:db8:100::1"}}},
+	}
 }
 
 func TestIPv6ProviderNetwork(t *testing.T) {

@@ -287,13 +287,18 @@ func IsForElector(packet responder.Packet) bool {
 // HandlePacket ignores a malformed packet.
 func (e *Elector) HandlePacket(packet responder.Packet, now time.Time) {
 	decoded, isValid := decodeARP(packet.Frame)
-	if !isValid || e.tunnelIP == 0 {
+	isPhysical := flow.Request(packet.Fields[flow.RegisterRequest]) == flow.RequestGatewayARP
+	if !isValid && !isPhysical || e.tunnelIP == 0 {
 		return
 	}
 	e.checkStall(now)
-	if flow.Request(packet.Fields[flow.RegisterRequest]) == flow.RequestGatewayARP {
+	if isPhysical {
 		if current := e.states[e.routersBySlot[uint16(packet.Fields[flow.RegisterSlot])]]; current != nil && current.isLocal() {
-			e.handleARP(current, decoded)
+			if isValid {
+				e.handleARP(current, decoded)
+			} else {
+				e.handleSolicitation(current, packet.Frame)
+			}
 		}
 		return
 	}

@@ -67,6 +67,9 @@ func (e *Elector) repeatAnnouncements(current *state) {
 	current.announcementAge++
 	age, seconds := current.announcementAge, current.announcementAge/ticksPerSecond
 	isEarly := age%ticksPerSecond == 0 && seconds&(seconds-1) == 0 && age <= lastDoublingAge
+	if isEarly && seconds <= 2 {
+		e.announceIPv6(current)
+	}
 	if isEarly || age == 1 || age == 3 {
 		e.claimed[current.router] = true
 	}
@@ -81,16 +84,18 @@ func (e *Elector) handleARP(current *state, packet arpPacket) {
 		e.handleOtherSender(current, packet)
 		return
 	}
-	// While only the holder's agent is down, the other candidates answer, from MACs of their own.
-	source := current.getEndpoint().mac
-	if holder := e.peers[current.holder]; holder != nil && holder.hasAnswered && holder.switchAge <= 2 && !e.hasAgent(current.holder) {
-		source = flow.GetGatewayHostMAC(e.tunnelIP)
-	} else if !current.isConfirmed {
-		return
-	}
-	if packet.operation == flow.ARPRequest && packet.target.ip == current.IP && packet.sender.mac>>40&1 == 0 {
+	source, mayAnswer := e.selectAnswerMAC(current)
+	if mayAnswer && packet.operation == flow.ARPRequest && packet.target.ip == current.IP && packet.sender.mac>>40&1 == 0 {
 		e.sendToProvider(current, encodeARP(source, packet.sender.mac, flow.ARPReply, current.getEndpoint(), packet.sender, physicalClaim{claimMagic, current.holder, current.term}))
 	}
+}
+
+// selectAnswerMAC returns the source of an answer. While only the holder's agent is down, the other candidates answer, from MACs of their own.
+func (e *Elector) selectAnswerMAC(current *state) (source entry.MAC, mayAnswer bool) {
+	if holder := e.peers[current.holder]; holder != nil && holder.hasAnswered && holder.switchAge <= 2 && !e.hasAgent(current.holder) {
+		return flow.GetGatewayHostMAC(e.tunnelIP), true
+	}
+	return current.getEndpoint().mac, current.isConfirmed
 }
 
 // handleOtherSender takes a packet from another machine that uses the address.

@@ -28,6 +28,8 @@ type Gateway struct {
 	// LocalGateway and the remaining fields are zero unless this hypervisor is a candidate.
 	entry.LocalGateway
 	Generation uint64
+	// IPv6 is zero if the gateway has no such address.
+	IPv6 entry.IPv6
 	// BroadcastInterval is the number of seconds between two announcements, after the first minute.
 	BroadcastInterval int
 	// IsInstalled says that the switch has the gateway's flows, and IsUnmapped that it has no port to the physical network.
@@ -61,6 +63,8 @@ func ReadView(read vswitch.ViewReader) *View {
 			view.TunnelIP = record.Host().TunnelIP
 		case entry.KindLocalGateway:
 			getGateway(record.LocalGateway().Router).LocalGateway = record.LocalGateway()
+		case entry.KindIPv6LocalGateway:
+			getGateway(record.IPv6LocalGateway().Router).IPv6 = record.IPv6LocalGateway().IPv6
 		case entry.KindGatewayZone:
 			generations[record.GatewayZone().Slot] = record.GatewayZone().Generation
 		case entry.KindGatewayCandidate:
@@ -109,7 +113,7 @@ func ListDomainHosts(read vswitch.ViewReader, routers []uint32) map[uint32][]ent
 		_, isSelected := hosts[id.Number()]
 		return isSelected && id.Kind() == entry.PartitionRouter
 	}, func(record entry.Record) {
-		if record.Kind() == entry.KindRouterInterface {
+		if record.Kind() == entry.KindRouterInterface || record.Kind() == entry.KindIPv6Interface {
 			routersByNetwork[record.RouterInterface().Network] = record.Partition.Number()
 		}
 	})

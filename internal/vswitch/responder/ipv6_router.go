@@ -38,20 +38,25 @@ func (r *Responder) handleIPv6Packet(packet *Packet) error {
 	return nil
 }
 
-// answerForRouter answers a ping for an address of the router in the sender's network, and otherwise reports an expired hop limit.
+// answerForRouter answers a ping for an address of the router in the packet's network or of its gateway, and otherwise reports an expired hop limit.
 func (r *Responder) answerForRouter(packet *Packet) error {
 	decoded, message := decodeIPv6Packet(packet.Frame), decodeLayer[*layers.ICMPv6](packet.Frame)
 	if decoded == nil {
 		return nil
 	}
+	gateway, isAtGateway := r.readLocalView().ipv6Gateways[packet.getSlot()]
 	neighbor, isAssigned := r.readNetworkView(packet.getNetwork()).ipv6.assigned[decoded.destination.ip]
-	switch isForRouter := isAssigned && neighbor.IsRouter(); {
-	case isForRouter && !packet.hasSharedMeter() && message != nil && message.TypeCode.Type() == flow.ICMPv6EchoRequest:
-		return r.answerIPv6(packet.getSlot(), encodeICMPv6(decoded.destination, decoded.source, defaultTTL, flow.ICMPv6EchoReply, gopacket.Payload(message.Payload)))
-	case isForRouter || entry.LinkLocalRange.Contains(decoded.destination.ip):
+	if isForRouter := isAssigned && neighbor.IsRouter() || isAtGateway && decoded.destination.ip == gateway.IPv6; !isForRouter {
+		return r.reportIPv6Error(packet, layers.ICMPv6TypeTimeExceeded, 0)
+	}
+	if message == nil || message.TypeCode.Type() != flow.ICMPv6EchoRequest {
 		return nil
 	}
-	return r.reportIPv6Error(packet, layers.ICMPv6TypeTimeExceeded, 0)
+	reply := encodeICMPv6(decoded.destination, decoded.source, defaultTTL, flow.ICMPv6EchoReply, gopacket.Payload(message.Payload))
+	if isAtGateway {
+		return r.routeFromGateway(gateway, reply)
+	}
+	return r.answerIPv6(packet.getSlot(), reply)
 }
 
 // mayCauseIPv6Error applies section 2.4: no error is sent about an error or a redirect, or to an address that is not one node's.
@@ -66,19 +71,26 @@ func mayCauseIPv6Error(frame []byte, packet *ipv6Packet) bool {
 		protocol, payload = layers.IPProtocolICMPv6, message.Contents
 	}
 	isError := protocol == layers.IPProtocolICMPv6 && (len(payload) == 0 || payload[0] < flow.ICMPv6EchoRequest || payload[0] == flow.ICMPv6Redirect)
-	return !isError && isUnicastIPv6(packet.source.ip) && isUnicastIPv6(packet.destination.ip)
+	return !isError && isUnicastIPv6(packet.source.ip) && isUnicastIPv6(packet.destination.ip) && !entry.LinkLocalRange.Contains(packet.destination.ip)
 }
 
-// reportIPv6Error answers from the router's address in the sender's network. parameter is the second word of the message.
+// reportIPv6Error answers from the router's address in the sender's network, or from that of its gateway. parameter is the second word of the message.
 func (r *Responder) reportIPv6Error(packet *Packet, icmpType uint8, parameter uint32) error {
-	decoded, port := decodeIPv6Packet(packet.Frame), r.readLocalView().ports[packet.getSlot()]
-	if decoded == nil || port == nil || !mayCauseIPv6Error(packet.Frame, decoded) {
+	decoded, local := decodeIPv6Packet(packet.Frame), r.readLocalView()
+	if decoded == nil || !mayCauseIPv6Error(packet.Frame, decoded) {
+		return nil
+	}
+	body := gopacket.Payload(append(binary.BigEndian.AppendUint32(nil, parameter), decoded.datagram[:min(len(decoded.datagram), maxIPv6QuotedLength)]...))
+	if gateway, isAtGateway := local.ipv6Gateways[packet.getSlot()]; isAtGateway {
+		return r.routeFromGateway(gateway, encodeICMPv6(endpoint{gateway.IPv6, agentMAC}, decoded.source, defaultTTL, icmpType, body))
+	}
+	port := local.ports[packet.getSlot()]
+	if port == nil {
 		return nil
 	}
 	router := r.readNetworkView(port.network).ipv6.findRouter(decoded.source.ip)
 	if router.mac == 0 {
 		return nil
 	}
-	body := append(binary.BigEndian.AppendUint32(nil, parameter), decoded.datagram[:min(len(decoded.datagram), maxIPv6QuotedLength)]...)
-	return r.answerIPv6(port.slot, encodeICMPv6(router, endpoint{decoded.source.ip, port.mac}, defaultTTL, icmpType, gopacket.Payload(body)))
+	return r.answerIPv6(port.slot, encodeICMPv6(router, endpoint{decoded.source.ip, port.mac}, defaultTTL, icmpType, body))
 }

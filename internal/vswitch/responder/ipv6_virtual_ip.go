@@ -2,7 +2,6 @@ package responder
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -67,21 +66,18 @@ func (r *Responder) resolveIPv6NextHop(packet *Packet) error {
 	return r.resumePacket(packet, flow.TableLearned)
 }
 
-// askPhysicalNetwork solicits the address of key from destination, or with broadcastMAC from all, in the name of a local port.
+// askPhysicalNetwork solicits the address of key from destination, or with broadcastMAC from all. The hypervisor asks in its
+// own name, because a frame from the MAC of a port or a gateway would attract their traffic, which may belong elsewhere.
 func (r *Responder) askPhysicalNetwork(local *localView, key flow.LearnedKey, destination entry.MAC) error {
-	slots := local.selectSlots(key.Network, func(port *localPort) bool { return port.hasIPv6() && !port.isMigrating() })
-	if len(slots) == 0 {
-		// A solicitation in the name of a migrating port attracts its traffic, but without one its guest has no gateway.
-		slots = local.selectSlots(key.Network, (*localPort).hasIPv6)
-	}
-	if !local.isProvider(key.Network) || len(slots) == 0 {
+	if !local.isProvider(key.Network) {
 		return nil
 	}
+	mac := flow.GetGatewayHostMAC(local.host.TunnelIP)
 	receiver := getSolicitedNodes(key.IPv6)
 	if destination != broadcastMAC {
 		receiver = endpoint{key.IPv6, destination}
 	}
-	return r.sendToProvider(key.Network, encodeSolicitation(local.ports[slices.Min(slots)].getLinkLocal(), receiver, key.IPv6))
+	return r.sendToProvider(key.Network, encodeSolicitation(endpoint{mac.ComputeLinkLocal(), mac}, receiver, key.IPv6))
 }
 
 // learnIPv6Holder is learnHolder for IPv6.

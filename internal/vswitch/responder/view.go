@@ -15,6 +15,8 @@ type localView struct {
 	// gateways is indexed by slot, and gatewayNetworks has their provider networks.
 	gateways        map[uint16]entry.LocalGateway
 	gatewayNetworks []uint32
+	// ipv6Gateways is indexed by slot too.
+	ipv6Gateways map[uint16]entry.IPv6LocalGateway
 	// providers has the provider networks of the ports and the floating IPs.
 	providers map[uint32]entry.Provider
 }
@@ -52,7 +54,7 @@ func (r *Responder) readLocalView() *localView {
 type localViewKey struct{}
 
 func (r *Responder) buildLocalView() *localView {
-	local := &localView{ports: map[uint16]*localPort{}, providers: map[uint32]entry.Provider{}}
+	local := &localView{ports: map[uint16]*localPort{}, providers: map[uint32]entry.Provider{}, ipv6Gateways: map[uint16]entry.IPv6LocalGateway{}}
 	getPort := func(slot uint16) *localPort {
 		if local.ports[slot] == nil {
 			local.ports[slot] = &localPort{slot: slot}
@@ -89,6 +91,8 @@ func (r *Responder) buildLocalView() *localView {
 			getPort(record.IPv6Source().Slot).addIPv6Source(record.IPv6Source())
 		case entry.KindIPv6LocalNeighbor:
 			getPort(record.IPv6LocalNeighbor().Slot).ipv6Owner = record.IPv6LocalNeighbor().Owner
+		case entry.KindIPv6LocalGateway:
+			local.ipv6Gateways[record.IPv6LocalGateway().Slot] = record.IPv6LocalGateway()
 		case entry.KindPortIP:
 			address := record.PortIP()
 			getPort(address.Slot).interfaceMAC = address.MAC

@@ -53,6 +53,8 @@ func newIPv6Samples() (flows []flow.Flow) {
 		entry.IPv6Source{Slot: slot, Prefix: host, MAC: mac, SelectsMAC: true}, entry.IPv6Source{Slot: slot, Index: 512, Prefix: subnet, MAC: mac, IsPair: true, SelectsMAC: true},
 		entry.IPv6Source{Slot: 1, IsPair: true}, entry.IPv6VirtualPrefix{}, entry.IPv6VirtualPrefix{Prefix: subnet}, entry.IPv6VirtualPrefix{Prefix: host, Tenant: network},
 		entry.IPv6Member{IP: host.IP, Tenant: network, GroupIndex: slot}, entry.IPv6Member{IP: host.IP, Tenant: 1, GroupIndex: 1, IsInProvider: true},
+		entry.IPv6Gateway{Network: network, IP: 1}, entry.IPv6Route{Destination: subnet, Network: network, NextHop: host.IP, IsExternal: true}, entry.IPv6Subnet{CIDR: subnet, Gateway: host.IP, IsProvider: true},
+		entry.IPv6LocalGateway{LocalGateway: entry.LocalGateway{Slot: slot, Router: network, Network: network, IP: 1, IsSoleCandidate: true}, IPv6: subnet.IP, TunnelIP: 2},
 		entry.IPv6Rule{}, entry.IPv6Rule{Rule: entry.Rule{Protocol: entry.ProtocolICMPCode, Detail: 128 << 8}, RemotePrefix: subnet},
 		entry.IPv6Rule{Rule: entry.Rule{Egress: true, Protocol: entry.ProtocolUDP, PortPrefixLength: 6, HasVersion4Flows: true}, RemotePrefix: host},
 		entry.IPv6Rule{Rule: entry.Rule{Protocol: entry.ProtocolTCP, Port: 443, PortPrefixLength: 16, RemoteGroup: network, RemoteGroupIndex: slot, HasVersion4Flows: true}},
