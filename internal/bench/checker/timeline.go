@@ -116,7 +116,7 @@ func (t *timeline) countTransitionWrites(transitions []transition) uint64 {
 		}
 		oldest, newest := t.scratch[start], t.scratch[end-1]
 		presentBefore, presentAfter := oldest.removed, !newest.removed
-		if presentBefore != presentAfter || presentBefore && oldest.flow.Value != newest.flow.Value {
+		if presentBefore != presentAfter || presentBefore && oldest.flow != newest.flow {
 			count++
 		}
 	}
