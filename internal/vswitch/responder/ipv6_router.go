@@ -2,6 +2,7 @@ package responder
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
@@ -38,15 +39,21 @@ func (r *Responder) handleIPv6Packet(packet *Packet) error {
 	return nil
 }
 
-// answerForRouter answers a ping for an address of the router in the packet's network or of its gateway, and otherwise reports an expired hop limit.
+// answerForRouter answers a ping for an address of the router or of its gateway, and otherwise reports an expired hop limit.
 func (r *Responder) answerForRouter(packet *Packet) error {
 	decoded, message := decodeIPv6Packet(packet.Frame), decodeLayer[*layers.ICMPv6](packet.Frame)
 	if decoded == nil {
 		return nil
 	}
 	gateway, isAtGateway := r.readLocalView().ipv6Gateways[packet.getSlot()]
-	neighbor, isAssigned := r.readNetworkView(packet.getNetwork()).ipv6.assigned[decoded.destination.ip]
-	if isForRouter := isAssigned && neighbor.IsRouter() || isAtGateway && decoded.destination.ip == gateway.IPv6; !isForRouter {
+	isForRouter := slices.ContainsFunc(r.readIPv6Options().networks[uint32(packet.Fields[flow.RegisterRouter])], func(network uint32) bool {
+		if network != packet.getNetwork() && entry.LinkLocalRange.Contains(decoded.destination.ip) {
+			return false
+		}
+		neighbor, isAssigned := r.readNetworkView(network).ipv6.assigned[decoded.destination.ip]
+		return isAssigned && neighbor.IsRouter()
+	})
+	if !isForRouter && (!isAtGateway || decoded.destination.ip != gateway.IPv6) {
 		return r.reportIPv6Error(packet, layers.ICMPv6TypeTimeExceeded, 0)
 	}
 	if message == nil || message.TypeCode.Type() != flow.ICMPv6EchoRequest {

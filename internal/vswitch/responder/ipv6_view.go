@@ -160,13 +160,15 @@ type ipv6Options struct {
 	routerMACs map[uint32]entry.MAC
 	// gatewayMACs has the MAC of each gateway that is the router or a bound port, and otherwise 0.
 	gatewayMACs map[flow.LearnedKey]entry.MAC
+	// networks has those of each router.
+	networks map[uint32][]uint32
 }
 
 type ipv6OptionsKey struct{}
 
 func (r *Responder) readIPv6Options() *ipv6Options {
 	return readCached(r, ipv6OptionsKey{}, func() *ipv6Options {
-		options := &ipv6Options{map[uint32][]*ipv6Subnet{}, map[uint32]entry.MAC{}, map[flow.LearnedKey]entry.MAC{}}
+		options := &ipv6Options{map[uint32][]*ipv6Subnet{}, map[uint32]entry.MAC{}, map[flow.LearnedKey]entry.MAC{}, map[uint32][]uint32{}}
 		var servers []entry.Record
 		r.readView(func(id entry.PartitionID) bool {
 			return id.Kind() == entry.PartitionServices || id.Kind() == entry.PartitionRouter
@@ -180,6 +182,8 @@ func (r *Responder) readIPv6Options() *ipv6Options {
 				servers = append(servers, record)
 			case entry.KindIPv6Interface:
 				options.routerMACs[record.IPv6Interface().Network] = record.IPv6Interface().MAC
+				router := record.Partition.Number()
+				options.networks[router] = append(options.networks[router], record.IPv6Interface().Network)
 			}
 		})
 		slices.SortFunc(servers, func(a, b entry.Record) int { return a.CompareKey(b.Entry) })
