@@ -223,7 +223,7 @@ func (r *Router) addToIndexes(t *transaction, current *operation) *Error {
 	if old, _ := current.Old.(*Router); current.retained.addresses && (r.Tenant == old.Tenant || t.GetFeatureVersion() >= FeatureVersion5) {
 		r.ConnectedRoutes = old.ConnectedRoutes
 		if r.IPv6 != nil {
-			r.IPv6.ConnectedRoutes = old.GetIPv6().ConnectedRoutes
+			r.IPv6.ConnectedRoutes = append(r.IPv6.ConnectedRoutes, old.GetIPv6().ConnectedRoutes...)
 		}
 	} else if err := t.addInterfaces(r, current); err != nil {
 		return err
