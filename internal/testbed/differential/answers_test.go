@@ -25,6 +25,9 @@ func (w world) findRouterAnswer(network string, p packet) []byte {
 		return nil
 	}
 	answer := packet{tuple: p.reverse(), kind: kindAccept, sourceMAC: p.destinationMAC, destinationMAC: p.sourceMAC, ttl: 64, id: p.id}
+	if p.isIPv6 {
+		answer.isIPv6, answer.id = true, 0
+	}
 	for _, own := range router.Interfaces {
 		if own.Ip == p.server.Addr().String() && p.protocol == "icmp" && p.kind == kindOpen {
 			return answer.encodeFrames()[0]
@@ -35,6 +38,9 @@ func (w world) findRouterAnswer(network string, p packet) []byte {
 	}
 	const timeExceeded = 0x0b00
 	answer.client, answer.id = netip.AddrPortFrom(netip.MustParseAddr(gateway.Ip), 0), 0
+	if p.isIPv6 {
+		return answer.encodeIPv6Frame(protocolICMPv6, answer.encodeICMPv6(0x0300, uint32(0), p.encodeFrames()[0][14:]))
+	}
 	message := setChecksum(encodeFields([]uint16{timeExceeded, 0, 0, 0}, p.encodeFrames()[0][14:]), 2, nil)
 	return encodeFields(answer.destinationMAC, answer.sourceMAC, uint16(ethTypeIPv4), answer.encodeIPv4Header(protocolNumbers["icmp"], len(message), 0), message)
 }

@@ -48,6 +48,9 @@ type sentProbe struct {
 
 // checkProbes sends probes, whose order must not matter, and fails the test at the first window with a violation.
 func (c *checker) checkProbes(probes []probe) {
+	if c.worlds[0].isIPv6 {
+		probes = selectIPv6Probes(probes)
+	}
 	for len(probes) > 0 {
 		size, frameCount := 0, 0
 		for ; size < len(probes) && frameCount+probes[size].getFrameCount() <= maxWindowFrameCount; size++ {
@@ -84,13 +87,13 @@ func (c *checker) checkWindow(probes []probe) {
 	for attempt := 1; ; attempt++ {
 		c.waitUntilIdle()
 		for _, received := range c.receiveFrames() {
-			received.frame = summarizeOffer(received.frame)
+			received.frame = normalizeIPv6Frame(summarizeOffer(received.frame))
 			delete(missing, received)
-			if c.announcements[received] {
+			if c.announcements[received] || received.frame == "" {
 				continue
 			}
 			if c.permitted[received] == 0 {
-				violations[decodePacketID([]byte(received.frame))] = fmt.Sprintf("UNEXPECTED at %s: %x", c.describeInterface(received.vif), received.frame[:min(len(received.frame), 60)])
+				violations[decodePacketID([]byte(received.frame))] = fmt.Sprintf("UNEXPECTED at %s: %x", c.describeInterface(received.vif), received.frame[:min(len(received.frame), 80)])
 				continue
 			}
 			c.permitted[received]--

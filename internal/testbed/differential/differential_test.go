@@ -29,21 +29,21 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestPacketsFollowTheIntent(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, intent.SupportedFeatureVersion)
+	runSeeds(t, intent.SupportedFeatureVersion, false)
 }
 
 // An upgraded cluster stays at feature version 3 until it is raised.
 func TestFeatureVersion3FollowsTheIntent(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, intent.FeatureVersion3)
+	runSeeds(t, intent.FeatureVersion3, false)
 }
 
-func runSeeds(t *testing.T, featureVersion uint32) {
+func runSeeds(t *testing.T, featureVersion uint32, isIPv6 bool) {
 	require.GreaterOrEqual(t, *stepCount, 4, "-steps")
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			qemutest.RunOnBothDatapaths(t, func(t *testing.T) { runSeed(t, seed, featureVersion) }, clustertest.GetBinaryVariable(t))
+			qemutest.RunOnBothDatapaths(t, func(t *testing.T) { runSeed(t, seed, featureVersion, isIPv6) }, clustertest.GetBinaryVariable(t))
 		})
 	}
 }
@@ -57,8 +57,8 @@ type run struct {
 	changeLog []string
 }
 
-func runSeed(t *testing.T, seed uint64, featureVersion uint32) {
-	s, empty := newSite(t, featureVersion), world{hasVersion4Flows: featureVersion >= intent.FeatureVersion4}.clone()
+func runSeed(t *testing.T, seed uint64, featureVersion uint32, isIPv6 bool) {
+	s, empty := newSite(t, featureVersion), world{hasVersion4Flows: featureVersion >= intent.FeatureVersion4, isIPv6: isIPv6}.clone()
 	r := &run{
 		checker: &checker{fabric: s.fabric, permitted: map[delivery]int{}, sent: map[uint16]sentProbe{},
 			oracle: &oracle{worlds: []world{empty}, connections: map[connectionKey]connectionState{},
@@ -103,7 +103,7 @@ func runSeed(t *testing.T, seed uint64, featureVersion uint32) {
 		r.checkRound()
 	}
 	// The random changes may have given no floating IP a router, an interface and a rule at once.
-	for attempt := 0; attempt < 10 && r.inboundCount+r.outboundCount == 0; attempt++ {
+	for attempt := 0; attempt < 10 && !isIPv6 && r.inboundCount+r.outboundCount == 0; attempt++ {
 		r.changeWorld("reachable floating IP", r.generator.admitFloatingTraffic(), withoutFault)
 		r.checkRound()
 	}
@@ -113,9 +113,10 @@ func runSeed(t *testing.T, seed uint64, featureVersion uint32) {
 
 	t.Logf("%+v", r.statistics)
 	require.Less(t, r.undeterminedCount, r.deliveredCount, "the oracle must decide most packets")
-	for _, count := range []int{r.droppedCount, r.statefulCount, r.duringChangeCount, r.inboundCount + r.outboundCount} {
+	for _, count := range []int{r.droppedCount, r.statefulCount, r.duringChangeCount} {
 		require.Positive(t, count, "the run must cover every kind of outcome")
 	}
+	require.True(t, isIPv6 || r.inboundCount+r.outboundCount > 0, "the run must cover floating IPs")
 }
 
 func (r *run) checkRound() {

@@ -30,6 +30,9 @@ func (g *generator) removeFloatingIP(port *holdfastv1.Port) {
 }
 
 func (g *generator) moveFloatingIP() {
+	if g.isIPv6 {
+		return
+	}
 	port, ip := g.pickPort(), pickOne(g.random, floatingAddresses).String()
 	g.removeFloatingIP(port)
 	g.floatingIPs[ip] = &holdfastv1.FloatingIP{Id: ip, Network: providerNetwork, Ip: ip, Port: port.Id}

@@ -53,6 +53,7 @@ type packet struct {
 	id uint16
 	// payloadSize is the even number of bytes in a UDP datagram.
 	payloadSize int
+	isIPv6      bool
 }
 
 func (p packet) String() string {
@@ -102,6 +103,10 @@ func (p packet) encodeFrames() (frames [][]byte) {
 		if end < len(payload) {
 			flagsAndOffset |= 0x2000
 		}
+		if p.isIPv6 {
+			frames = append(frames, p.encodeIPv6Fragment(protocol, payload[offset:end], flagsAndOffset))
+			continue
+		}
 		frames = append(frames, encodeFields(p.destinationMAC, p.sourceMAC, uint16(ethTypeIPv4),
 			p.encodeIPv4Header(protocol, end-offset, flagsAndOffset), payload[offset:end]))
 	}
@@ -116,16 +121,28 @@ func (p packet) encodeIPv4Header(protocol uint8, payloadSize int, flagsAndOffset
 	return setChecksum(encodeFields([]uint16{0x4500, uint16(20 + payloadSize), p.id, flagsAndOffset}, p.ttl, protocol, uint16(0), p.client, p.server), 10, nil)
 }
 
+func (p packet) encodeAddresses() []byte {
+	if p.isIPv6 {
+		return encodeFields(mapAddress(p.client.Addr()).AsSlice(), mapAddress(p.server.Addr()).AsSlice())
+	}
+	return encodeFields(p.client, p.server)
+}
+
 func (p packet) encodeTransport() (protocol uint8, payload []byte) {
 	protocol = protocolNumbers[p.protocol]
-	encodePseudoHeader := func() []byte { return encodeFields(p.client, p.server, uint16(protocol), uint16(len(payload))) }
+	encodePseudoHeader := func() []byte { return encodeFields(p.encodeAddresses(), uint16(protocol), uint16(len(payload))) }
 	switch {
 	case p.kind == kindError:
 		const portUnreachable = 0x0303
-		quoted := packet{tuple: p.reverse(), kind: kindData, ttl: 64}
+		quoted := packet{tuple: p.reverse(), kind: kindData, ttl: 64, isIPv6: p.isIPv6}
 		_, datagram := quoted.encodeTransport()
+		if p.isIPv6 {
+			return protocolICMPv6, p.encodeICMPv6(0x0104, uint32(0), quoted.encodeIPv6Header(protocol, len(datagram)), datagram)
+		}
 		payload = encodeFields([]uint16{portUnreachable, 0, 0, 0}, quoted.encodeIPv4Header(protocol, len(datagram), 0), datagram)
 		return protocolNumbers["icmp"], setChecksum(payload, 2, nil)
+	case p.protocol == "icmp" && p.isIPv6:
+		return protocolICMPv6, p.encodeICMPv6(map[packetKind]uint16{kindOpen: 0x8000, kindAccept: 0x8100}[p.kind], []uint16{p.client.Port(), 1})
 	case p.protocol == "icmp":
 		typeAndCode := map[packetKind]uint16{kindOpen: 0x0800, kindAccept: 0}[p.kind]
 		return protocol, setChecksum(encodeFields([]uint16{typeAndCode, 0, p.client.Port(), 1}), 2, nil)
@@ -150,8 +167,11 @@ func (p packet) encodeTransport() (protocol uint8, payload []byte) {
 	}
 }
 
-// decodePacketID returns the IP identification of frame, or 0 if frame is not IPv4.
+// decodePacketID returns the id of the packet in frame, or 0 if frame is not IP.
 func decodePacketID(frame []byte) uint16 {
+	if isIPv6Frame(frame) {
+		return binary.BigEndian.Uint16(frame[16:])
+	}
 	if len(frame) < 34 || binary.BigEndian.Uint16(frame[12:]) != ethTypeIPv4 {
 		return 0
 	}

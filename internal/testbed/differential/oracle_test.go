@@ -262,7 +262,7 @@ func (o *oracle) predict(v vif, p packet) (result prediction) {
 		return prediction{deliveries: []delivery{{v, string(answer)}}, isRequired: outcome.mustPass() && !o.mayExceedMeter(only.sender.tenant)}
 	}
 	// A switch does not return a frame to its sender unless it has routed it.
-	if only.receiver == (endpoint{}) || only.receiver == only.sender && only.delivered == p {
+	if only.receiver == (endpoint{}) || only.receiver == only.sender && only.delivered.ttl == p.ttl {
 		return prediction{}
 	}
 	if slices.Contains(o.heldHosts, only.sender.hostIndex) != slices.Contains(o.heldHosts, only.receiver.hostIndex) {
@@ -334,6 +334,10 @@ func (o *oracle) passPort(port endpoint, isSending bool, p packet, arrival verdi
 		if origin == untracked && (p.kind == kindAccept || p.kind == kindError) {
 			outcome = verdict{mayDrop: true}
 		}
+		// An ICMPv6 error toward the side that accepted needs only an entry, also one of former owners.
+		if p.isIPv6 && p.kind == kindError && isOriginal {
+			outcome = verdict{mayPass: origin != untracked || o.mayHaveEntry(key), mayDrop: origin == untracked}
+		}
 		isHalfOpen := origin != untracked && state.isHalfOpen || o.abandonedHandshakes[connectionKey{portID: key.portID, tuple: key.tuple}]
 		if isHalfOpen && p.protocol == "tcp" && p.kind == kindData {
 			outcome.mayDrop, next = true, next|untracked
@@ -341,7 +345,7 @@ func (o *oracle) passPort(port endpoint, isSending bool, p packet, arrival verdi
 		if outcome.mayDrop || origin != untracked {
 			next |= origin
 		}
-		if outcome.mayPass && origin == untracked {
+		if outcome.mayPass && origin == untracked && p.kind != kindError {
 			next |= openedBySource
 		}
 		result = verdict{result.mayPass || outcome.mayPass, result.mayDrop || outcome.mayDrop}

@@ -118,8 +118,12 @@ func listPaths(worlds []world, v vif, p packet) (paths []path) {
 			continue
 		}
 		sender := endpoint{v, port.Id, sending.getTenant(port), port.PortSecurityDisabled}
+		sent := p
+		if p.isIPv6 {
+			sent.sourceMAC = port.Mac
+		}
 		for _, routing := range worlds {
-			network, routed := routing.routePacket(port.Network, p)
+			network, routed := routing.routePacket(port.Network, sent)
 			// The receiving stage is the costly one, and most combinations repeat its input.
 			input := routedPacket{sender, network, routed}
 			if slices.Contains(inputs, input) {
@@ -139,6 +143,9 @@ func listPaths(worlds []world, v vif, p packet) (paths []path) {
 				}
 				if found.receiver != (endpoint{}) {
 					found.delivered = routed
+					if p.isIPv6 {
+						found.delivered.destinationMAC = findGuestMAC(receiving.ports[found.receiver.portID], routed.server.Addr())
+					}
 				}
 				addPath(found)
 			}
@@ -198,6 +205,8 @@ func (w world) findRemoteTenant(port *holdfastv1.Port, address netip.Addr) strin
 	switch owner := w.findOwner(host, address); {
 	case !w.hasVersion4Flows:
 		return anyTenant
+	case w.isIPv6:
+		return w.findIPv6RemoteTenant(port, address)
 	case owner != nil && (owner.Network == port.Network || w.routers[host] != nil):
 		return cmp.Or(owner.Tenant, host)
 	case w.isForeign(port):

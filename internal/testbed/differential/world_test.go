@@ -32,13 +32,15 @@ type world struct {
 	bindings    map[vif]string
 	// hasVersion4Flows selects the behavior of feature version 4 instead of 3.
 	hasVersion4Flows bool
+	// isIPv6 is described in ipv6_test.go.
+	isIPv6 bool
 }
 
 func (w world) clone() world {
 	bindings := map[vif]string{}
 	maps.Copy(bindings, w.bindings)
 	return world{cloneResources(w.networks), cloneResources(w.groups), cloneResources(w.rules), cloneResources(w.routers), cloneResources(w.ports),
-		cloneResources(w.floatingIPs), bindings, w.hasVersion4Flows}
+		cloneResources(w.floatingIPs), bindings, w.hasVersion4Flows, w.isIPv6}
 }
 
 func cloneResources[Resource proto.Message](resources map[string]Resource) map[string]Resource {
@@ -51,6 +53,7 @@ func cloneResources[Resource proto.Message](resources map[string]Resource) map[s
 
 // listOperations returns the transaction that turns the intent of previous into that of w.
 func (w world) listOperations(previous world) []*holdfastv1.Operation {
+	w, previous = w.mapIntent(), previous.mapIntent()
 	return slices.Concat(diffResources(intent.KindNetwork, previous.networks, w.networks),
 		diffResources(intent.KindSecurityGroup, previous.groups, w.groups), diffResources(intent.KindSecurityRule, previous.rules, w.rules),
 		diffResources(intent.KindRouter, previous.routers, w.routers), diffResources(intent.KindPort, previous.ports, w.ports),
