@@ -21,9 +21,17 @@ var MissPoints = []MissPoint{
 	{TableRemoteSwitch, nil, TableRemoteSwitch},
 }
 
-// NewRule returns the flow, without actions, for the packets of the ports whose slot has the value slotBits under slotMask.
-func (p MissPoint) NewRule(slotBits, slotMask uint64) Rule {
-	return Rule{Table: p.Table, Priority: MissPriority, Matches: append([]Match{matchMasked(RegisterSlot, slotBits, slotMask)}, p.Matches...)}
+// FirstMissTable is the first of one table for each of MissPoints, in which the port's slot selects a meter.
+const FirstMissTable Table = 250
+
+// NewRule returns the flow that passes the dropped packets to missTable.
+func (p MissPoint) NewRule(missTable Table) Rule {
+	return Rule{p.Table, MissPriority, p.Matches, []Action{Resubmit{missTable}}}
+}
+
+// NewMissTableRule returns the flow, without actions, for the packets of the ports whose slot has the value slotBits under slotMask.
+func NewMissTableRule(missTable Table, slotBits, slotMask uint64) Rule {
+	return Rule{Table: missTable, Priority: priorityNormal, Matches: []Match{matchMasked(RegisterSlot, slotBits, slotMask)}}
 }
 
 // NewMissValues returns the fields that the flows of a MissPoint can match. matches are those of the packet-in, and frame has an Ethernet header.

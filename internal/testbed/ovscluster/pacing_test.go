@@ -237,6 +237,7 @@ func testLargeCache(t *testing.T) {
 
 	t.Run("DepartureModifiesNoMegaflow", func(t *testing.T) {
 		receiver.keepSending(t, sender)
+		receiver.keepSending(t, local.openEndpoint(t, local.ip, 5001)) // No rule admits this stream.
 		before := s.readCounter(t, "dpif_flow_put")
 		migrating := newPort(local.port.Network, local.ip, "hv-0", "server")
 		migrating.MigrationTarget = "hv-2"

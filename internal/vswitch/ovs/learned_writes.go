@@ -13,11 +13,7 @@ import (
 // A guest that announces an address can make the agent write a learned flow, and the switch revalidate
 // its cache. While that is large, the writes of a network that has used up its credit are held for a batch.
 
-const (
-	maxHeldPacketCount = 256
-	// firstLearnedMarkerBit follows those of firstMarkerBits.
-	firstLearnedMarkerBit = 5 * markerBitCount
-)
+const maxHeldPacketCount = 256
 
 // learnedWriter writes the learned flows on one connection.
 type learnedWriter struct {
@@ -50,7 +46,7 @@ func (w *learnedWriter) writeRule(rule flow.Rule, isDeletion, isInstalled bool) 
 	switch _, isHeld := w.held[id]; {
 	case isDeletion:
 		delete(w.markers, id)
-	case isInstalled && cost > 0 && w.target.hasDefectiveDatapath.Load():
+	case isInstalled && w.target.needsMarkers():
 		if !isHeld {
 			w.markers[id] = (w.markers[id] + 1) % markerBitCount
 		}

@@ -21,12 +21,29 @@ var firstMarkerBits = map[flow.Table]uint8{
 	flow.TableIPv6Neighbors: 4 * markerBitCount,
 }
 
-// The miss flows have missMarkerBit, and the flows without actions in dropTables get dropMarkerBit.
-// The megaflows of traffic that loses its rule, its peer or its local port are therefore deleted too.
-const missMarkerBit, dropMarkerBit = 31, 30
+// The flows without actions in dropTables get dropMarkerBit. The other two follow those of firstMarkerBits.
+const firstLearnedMarkerBit, firstMissMarkerBit, dropMarkerBit = 5 * markerBitCount, 6 * markerBitCount, 31
 
 var dropTables = []flow.Table{flow.TableClassify, flow.TablePortSecurity, flow.TablePortContext, flow.TableZone, flow.TableLocalSwitch, flow.TableOutput, flow.TableOutputMark,
 	flow.TableIPv6Source}
+
+func (s *Switch) needsMarkers() bool {
+	return s.hasDefectiveDatapath.Load() && s.GetRevalidationCost() > 0
+}
+
+// markMissFlows returns entrances with their next marker, or nil. That deletes the megaflows of traffic that has lost its rule or its peer.
+// It also deletes those of all dropped packets, whose action has their registers, such as the owners. The caller holds mutex.
+func (s *Switch) markMissFlows(entrances []openflow.Flow, change *tableChange) (marked []openflow.Flow) {
+	if !s.needsMarkers() || change.isWholeTable {
+		return nil
+	}
+	s.link.missMarker = (s.link.missMarker + 1) % markerBitCount
+	for _, entrance := range entrances {
+		entrance, _ = entrance.AddMarker(firstMissMarkerBit + s.link.missMarker)
+		marked = append(marked, entrance)
+	}
+	return marked
+}
 
 func isNeighborTable(table flow.Table) bool {
 	return table == flow.TableNeighbors || table == flow.TableIPv6Neighbors
@@ -45,7 +62,7 @@ func (s *Switch) addMarkers(change *tableChange) ([]openflow.Flow, error) {
 			delete(l.markers, deleted.ComputeID())
 		}
 	}
-	if !s.hasDefectiveDatapath.Load() || s.GetRevalidationCost() == 0 || change.isWholeTable {
+	if !s.needsMarkers() || change.isWholeTable {
 		return change.puts, nil
 	}
 	// The start and the end of a live migration move a port's packets between the flows of two tables.

@@ -28,16 +28,21 @@ func listMissMeters() (meters []flow.MeterConfig) {
 	return meters
 }
 
-// getMissFlows returns the flows, and their digest without markers.
+// getMissFlows returns the flows and their digest. The first ones are those in the tables of flow.MissPoints.
 var getMissFlows = sync.OnceValues(func() (flows []openflow.Flow, digest tableDigest) {
-	digest = tableDigest{}
-	for _, point := range flow.MissPoints {
-		for index, meter := range listMissMeters() {
-			encoded := openflow.EncodeMissRule(point.NewRule(uint64(index), missMeterCount-1), meter.Meter)
-			digest[encoded.ComputeID()] = hashContent(encoded)
-			marked, _ := encoded.AddMarker(missMarkerBit)
-			flows = append(flows, marked)
+	for index, point := range flow.MissPoints {
+		entrance := openflow.EncodeRule(point.NewRule(flow.FirstMissTable + flow.Table(index)))
+		entrance.Cookie = openflow.MissCookie
+		flows = append(flows, entrance)
+	}
+	for index := range flow.MissPoints {
+		for slotBits, meter := range listMissMeters() {
+			flows = append(flows, openflow.EncodeMissRule(flow.NewMissTableRule(flow.FirstMissTable+flow.Table(index), uint64(slotBits), missMeterCount-1), meter.Meter))
 		}
+	}
+	digest = tableDigest{}
+	for _, current := range flows {
+		digest[current.ComputeID()] = hashContent(current)
 	}
 	return flows, digest
 })
@@ -57,22 +62,26 @@ func (l *link) recordMissFlowCount(count int) {
 	l.hasMissFlows.Store(count == len(flows))
 }
 
-// prepareMissFlows returns the miss flows that the bundle of change must add, and creates their meters. The caller holds mutex.
+// prepareMissFlows returns the miss flows that the bundle of change must write, and creates their meters. The caller holds mutex.
 func (s *Switch) prepareMissFlows(change *tableChange) ([]openflow.Flow, error) {
 	l := s.link
 	// A foreign flow is deleted with all others of its table and cookie.
 	if slices.ContainsFunc(change.deletes, func(deleted openflow.Flow) bool { return deleted.Cookie == openflow.MissCookie }) {
 		l.hasMissFlows.Store(false)
 	}
-	if l.hasMissFlows.Load() || s.GetRevalidationCost() == 0 || time.Now().Before(l.nextMissAttempt) {
+	flows, _ := getMissFlows()
+	if l.hasMissFlows.Load() {
+		return s.markMissFlows(flows[:len(flow.MissPoints)], change), nil
+	}
+	if s.GetRevalidationCost() == 0 || time.Now().Before(l.nextMissAttempt) {
 		return nil, nil
 	}
 	if refused, err := l.AddMeters(listMissMeters()); err != nil || len(refused) > 0 {
 		l.nextMissAttempt = time.Now().Add(missRetryInterval)
 		return nil, err
 	}
-	flows, _ := getMissFlows()
-	return flows, nil
+	// A later flow replaces an earlier one.
+	return slices.Concat(flows, s.markMissFlows(flows[:len(flow.MissPoints)], change)), nil
 }
 
 // IsReportingMisses implements vswitch.Cache.
@@ -87,11 +96,12 @@ func (s *Switch) Misses() <-chan *vswitch.Miss { return s.misses }
 // reportMiss does not block.
 func (s *Switch) reportMiss(packet *openflow.PacketIn) {
 	const ethernetHeaderLength = 14
-	if s.GetRevalidationCost() == 0 || len(packet.Frame) < ethernetHeaderLength {
+	index := int(packet.Table - flow.FirstMissTable)
+	if s.GetRevalidationCost() == 0 || len(packet.Frame) < ethernetHeaderLength || index >= len(flow.MissPoints) {
 		return
 	}
 	select {
-	case s.misses <- &vswitch.Miss{Table: packet.Table, Fields: flow.NewMissValues(packet.Matches, packet.Frame), Frame: packet.Frame, Time: time.Now()}:
+	case s.misses <- &vswitch.Miss{Table: flow.MissPoints[index].Table, Fields: flow.NewMissValues(packet.Matches, packet.Frame), Frame: packet.Frame, Time: time.Now()}:
 	default: // The packet's flow waits for the next batch.
 	}
 }

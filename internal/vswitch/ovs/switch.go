@@ -139,7 +139,8 @@ type link struct {
 	initialZones zoneOwners
 	readBacks    []*readBack
 	// markers has the last marker bit of each flow that has had one. installed ignores markers.
-	markers map[openflow.FlowID]uint8
+	markers    map[openflow.FlowID]uint8
+	missMarker uint8
 	// hasMissFlows is false until the table has been read. They are not added before nextMissAttempt.
 	hasMissFlows    atomic.Bool
 	nextMissAttempt time.Time
