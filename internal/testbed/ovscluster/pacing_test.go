@@ -21,6 +21,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
 
@@ -271,5 +272,32 @@ func testLargeCache(t *testing.T) {
 		events, err := monitor.TakeEvents()
 		require.NoError(t, err)
 		require.Empty(t, events)
+	})
+}
+
+// No packet is dropped before the reply, so nothing hastens the write, and the connection is committed without the new port's owner.
+func TestFirstConnectionOfAHeldPortKeepsItsDirection(t *testing.T) {
+	knownbug.ExpectFailure(t, "the reply has not arrived", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		base := newSite(t)
+		base.applyIntent(t, append(newTenant("red"), newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "ingress"})...)...)
+		local, near := base.addMachine(t, 0, "red-1", "10.0.1.10", "server"), base.addMachine(t, 1, "red-1", "10.0.1.11", "red-open")
+		near.waitForPing(t, local)
+		s := newPacedSite(t, base)
+		for udpPort := uint16(5000); ; udpPort++ {
+			require.Less(t, udpPort, uint16(5050), "no attempt has found the port held")
+			client, server := near.openEndpoint(t, near.ip, udpPort), local.openEndpoint(t, local.ip, udpPort)
+			s.apply(t, intenttest.Delete(intent.KindPort, near.port.Id))
+			s.apply(t, s.moveUnusedPort())
+			version, err := s.Commit(s.ctx, intenttest.Put(near.port))
+			require.NoError(t, err)
+			require.True(t, client.canReach(t, server, deliveryTimeout))
+			if s.getSwitch(t, 0).Version < version {
+				require.NoError(t, s.WaitForVersion(s.ctx, version))
+				s.waitForRevalidation(t)
+				require.True(t, server.canReach(t, client, silenceDuration), "the reply has not arrived")
+				return
+			}
+		}
 	})
 }
