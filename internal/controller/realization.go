@@ -117,11 +117,12 @@ func (s intentService) repeatWaitRounds(ctx context.Context, deadline time.Time,
 // findAffectedHypervisors returns every registered hypervisor for a version
 // that is older than the session server's history. The result includes the registered holders.
 func (s intentService) findAffectedHypervisors(snapshot *intent.Snapshot, request *holdfastv1.WaitForVersionRequest, holders map[string]bool) map[string]bool {
-	hypervisors, known := s.sessionServer.GetAffectedHypervisors(request.Version)
-	if request.OnlyResources {
-		hypervisors, known = nil, true
+	var hypervisors []string
+	isKnown := !request.AllHypervisors
+	if isKnown && !request.OnlyResources {
+		hypervisors, isKnown = s.sessionServer.GetAffectedHypervisors(request.Version)
 	}
-	if !known || request.AllHypervisors {
+	if !isKnown {
 		hypervisors = listHypervisors(snapshot)
 	}
 	affected := make(map[string]bool, len(hypervisors))
