@@ -66,6 +66,9 @@ func (s *state) isReady() bool {
 // isOutdated reports whether another hypervisor has a later list of candidates.
 func (s *state) isOutdated() bool { return s.term>>termCounterWidth > s.Generation }
 
+// hasEarlierClaim reports whether the latest known claim was made with an earlier list of candidates. No claim has the counter 0.
+func (s *state) hasEarlierClaim() bool { return s.term != 0 && s.term <= s.Generation<<termCounterWidth }
+
 // listAskedFormer returns the former candidates if one of them may still hold the gateway.
 func (s *state) listAskedFormer() []entry.IP {
 	if s.round != nil && s.holder == 0 && s.term == 0 {
@@ -104,7 +107,7 @@ func (e *Elector) sendReport(current *state, tunnelIP entry.IP, flags reportFlag
 func (e *Elector) mayPreempt(current *state) bool {
 	rank := current.getRank(current.holder)
 	return e.isCurrent && !current.isOutdated() && current.getRank(e.tunnelIP) < rank &&
-		(e.tickCount >= e.holdDownEnd || rank == len(current.Candidates) || current.term != 0 && current.term>>termCounterWidth < current.Generation)
+		(e.tickCount >= e.holdDownEnd || rank == len(current.Candidates) || current.hasEarlierClaim())
 }
 
 // advanceElection may be called at any time.
@@ -117,7 +120,9 @@ func (e *Elector) advanceElection(current *state) {
 		return
 	}
 	holder := e.peers[current.holder]
-	isWitnessed := holder != nil && current.hasReachedHolder && !current.isOutdated() && holder.witnessCount >= min(minWitnessCount, holder.switchAge-2)
+	// Without a later list, two candidates that reach only the witnesses would take the gateway in turns.
+	mayReplace := current.hasReachedHolder || e.isCurrent && current.hasEarlierClaim() && holder != nil && holder.witnessCount >= minWitnessCount
+	isWitnessed := holder != nil && mayReplace && !current.isOutdated() && holder.witnessCount >= min(minWitnessCount, holder.switchAge-2)
 	if hasLiveHolder {
 		// The probes on the physical network overlap the timeout.
 		if holder != nil && holder.switchAge > 2 && (holder.witnessCount == 0 || !isWitnessed) {
@@ -279,7 +284,8 @@ func (e *Elector) repeatMessages(current *state) {
 	case current.isConfirmed:
 		e.repeatAnnouncements(current)
 	case current.isLocal():
-		if current.holder != 0 && current.round == nil && e.tickCount%candidateQuestionInterval == 0 && e.hasAgent(current.holder) {
+		// A silent agent is asked too, because one that is no longer a candidate sends nothing by itself.
+		if current.holder != 0 && current.round == nil && e.tickCount%candidateQuestionInterval == 0 {
 			e.sendReport(current, current.holder, flagQuestion)
 		}
 	case len(current.Candidates) > 1 && (e.tickCount%guestQuestionInterval == 0 || current.age <= 2 || current.holder == 0 && current.age&(current.age-1) == 0):

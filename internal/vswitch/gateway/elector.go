@@ -184,6 +184,8 @@ func (e *Elector) checkStall(now time.Time) {
 	for _, current := range e.states {
 		if len(current.Candidates) > 1 {
 			current.isConfirmed, current.round = false, nil
+		} else if len(current.Former) > 0 {
+			current.announcementAge = -1 // A former candidate with an outdated list may have announced the address.
 		}
 	}
 }

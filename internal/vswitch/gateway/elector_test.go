@@ -1,0 +1,195 @@
+package gateway
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
+)
+
+// failoverBound leaves 100 ms of the promised second to the packets.
+const failoverBound = 900 * time.Millisecond
+
+func newConnection(translatedPort uint16) (connection vswitch.TranslatedConnection) {
+	connection.Protocol, connection.TranslatedPort = flow.ProtocolTCP, translatedPort
+	connection.Source, connection.Destination = netip.AddrPortFrom(netip.MustParseAddr("10.0.1.10"), translatedPort), netip.MustParseAddrPort("203.0.113.1:80")
+	return connection
+}
+
+func (s *simulation) setControllers(hasController bool) {
+	for _, host := range s.hosts {
+		host.hasController = hasController
+	}
+}
+
+func TestCandidatesTakeOverInOrderWithoutControllers(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulation(t, seed, 0, 1, 2)
+		s.setControllers(false)
+		for index := range 2 {
+			s.requireHolder(index)
+			s.hosts[index].hasSwitch = false
+			s.runFor(failoverBound)
+			s.requireHolder(index + 1)
+			s.runFor(time.Second)
+		}
+		for _, host := range s.hosts {
+			host.hasSwitch = true
+		}
+		claimCount := s.hosts[0].claimCount + s.hosts[1].claimCount
+		s.runFor(time.Minute)
+		s.requireHolder(2)
+		require.Equal(t, claimCount, s.hosts[0].claimCount+s.hosts[1].claimCount)
+		s.setControllers(true)
+		s.runFor(time.Second)
+		s.requireHolder(0)
+	}
+}
+
+func TestHostThatIsCutOffWithAnOutdatedListStaysSilent(t *testing.T) {
+	for _, cutOffIndex := range []int{0, 1} {
+		t.Run(fmt.Sprint("candidate ", cutOffIndex), func(t *testing.T) {
+			s := newSimulation(t, 1, 0, 1)
+			cutOff := s.hosts[cutOffIndex]
+			cutOff.hasController, cutOff.hasUnderlay = false, false
+			s.setCandidates(2, 3)
+			s.runFor(5 * time.Second)
+			s.requireHolder(2)
+			claimCount := cutOff.claimCount
+			s.runFor(130 * time.Second)
+			cutOff.startAgent()
+			s.runFor(130 * time.Second)
+			cutOff.hasUnderlay = true
+			s.runFor(130 * time.Second)
+			s.requireHolder(2)
+			require.Equal(t, claimCount, cutOff.claimCount)
+		})
+	}
+}
+
+func TestGatewayThatReturnsIsAnnouncedAgain(t *testing.T) {
+	s := newSimulation(t, 1, 0)
+	for _, index := range []int{1, 0, 1, 0} {
+		s.setCandidates(index)
+		s.runFor(time.Second)
+		s.requireHolder(index)
+	}
+}
+
+func TestHolderIsRemovedWhileItsAgentIsDown(t *testing.T) {
+	s := newSimulation(t, 1, 0, 1)
+	s.hosts[0].elector = nil
+	s.setCandidates(1)
+	s.runFor(5 * time.Second)
+	require.Same(t, s.hosts[0], s.macLocation, "its switch still forwards")
+	s.hosts[0].startAgent()
+	s.runFor(3 * time.Second)
+	s.requireHolder(1)
+}
+
+func TestCandidateWaitsForItsFlows(t *testing.T) {
+	s := newSimulation(t, 1, 0)
+	s.hosts[1].hasFlows = false
+	s.setCandidates(1, 0)
+	s.runFor(time.Minute)
+	s.requireHolder(0)
+	s.hosts[1].hasFlows = true
+	s.runFor(time.Second)
+	s.requireHolder(1)
+}
+
+func TestRestartOfAnyAgentWritesNoFlow(t *testing.T) {
+	s := newSimulation(t, 1, 0, 1, 2)
+	for _, host := range s.hosts {
+		host.writeCount = 0
+	}
+	for _, host := range s.hosts {
+		host.elector = nil
+		s.runFor(10 * time.Second)
+		host.startAgent()
+		s.runFor(10 * time.Second)
+	}
+	s.requireHolder(0)
+	for index, host := range s.hosts {
+		require.Zero(t, host.writeCount, "host %d", index)
+	}
+}
+
+func TestOnlyTheHolderBroadcastsInTheSteadyState(t *testing.T) {
+	s := newSimulation(t, 1, 0, 1, 2)
+	s.runFor(time.Minute)
+	for _, host := range s.hosts {
+		host.broadcastCount = 0
+	}
+	s.runFor(10 * broadcastSeconds * time.Second)
+	for index, expected := range []int{10, 0, 0, 0, 0} {
+		require.Equal(t, expected, s.hosts[index].broadcastCount, "host %d", index)
+	}
+}
+
+func TestHandoverMovesEveryConnectionDespiteLoss(t *testing.T) {
+	const connectionCount = 2000
+	for seed := range uint64(5) {
+		s := newSimulation(t, seed, 0, 1)
+		s.lossPercent = 10
+		for port := range uint16(connectionCount) {
+			s.hosts[0].translatedPorts[1024+port] = true
+		}
+		for _, candidates := range [][]int{{1, 0}, {2}, {0, 2}} {
+			s.setCandidates(candidates...)
+			s.runFor(20 * time.Second)
+			s.requireHolder(candidates[0])
+			require.Len(t, s.hosts[candidates[0]].translatedPorts, connectionCount)
+			for _, host := range s.hosts {
+				if !host.gateway.isLocal() {
+					clear(host.translatedPorts) // Its agent flushes a zone without flows.
+				}
+			}
+		}
+	}
+}
+
+func TestFirstCandidateHoldsTheGatewayAfterRandomFaults(t *testing.T) {
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			s, first := newSimulation(t, seed, 0, 1, 2), 0
+			for range 30 {
+				switch host := s.hosts[s.random.IntN(hostCount)]; s.random.IntN(7) {
+				case 0:
+					host.hasSwitch = !host.hasSwitch
+				case 1:
+					host.hasUnderlay = !host.hasUnderlay
+				case 2:
+					host.hasController = !host.hasController
+				case 3:
+					host.elector = nil
+				case 4:
+					host.startAgent()
+				case 5:
+					s.lossPercent = s.random.IntN(3) * 30
+				case 6:
+					candidates := s.random.Perm(hostCount - 1)[:1+s.random.IntN(3)]
+					first = candidates[0]
+					s.setCandidates(candidates...)
+				}
+				s.runFor(time.Duration(s.random.IntN(15)) * TickInterval)
+			}
+			s.lossPercent = 0
+			for _, host := range s.hosts {
+				host.hasSwitch, host.hasUnderlay, host.hasController = true, true, true
+				if host.elector == nil {
+					host.startAgent()
+				}
+			}
+			s.runFor(6 * time.Second)
+			require.Same(t, s.hosts[first], s.macLocation)
+			s.runFor(time.Duration(guestQuestionInterval) * TickInterval)
+			s.requireHolder(first)
+		})
+	}
+}
