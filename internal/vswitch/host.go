@@ -106,6 +106,8 @@ type Health struct {
 	UnreachablePeers []entry.IP
 	// UnmappedNetworks are the sorted numbers of the provider networks in Requirements to which no patch port leads.
 	UnmappedNetworks []uint32
+	// DisconnectedNetworks are the others whose bridge has lost the link of every interface.
+	DisconnectedNetworks []uint32
 }
 
 // Inspection is the result of Host.Inspect.

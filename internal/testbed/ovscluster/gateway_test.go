@@ -369,4 +369,14 @@ func testGatewayFailsOverWithoutControllers(t *testing.T) {
 		s.waitForHeldCount(t, 0, 1)
 		require.True(t, canSend(acceptor, opener, deliveryTimeout))
 	})
+	t.Run("the holder loses its uplink", func(t *testing.T) {
+		opener, acceptor := guest.openPair(t, s.remote, 5001)
+		start := time.Now()
+		s.outside.MustRun(t, "ip link set host0 down")
+		t.Logf("a new connection took %s", s.measureRecovery(t, guest, start))
+		require.True(t, canSend(acceptor, opener, deliveryTimeout))
+		s.outside.MustRun(t, "ip link set host0 up")
+		s.waitForHeldCount(t, 0, 1)
+		require.True(t, canSend(acceptor, opener, deliveryTimeout))
+	})
 }

@@ -25,6 +25,8 @@ const (
 	// These are the intervals at which a candidate and any other hypervisor ask who holds a gateway.
 	candidateQuestionInterval = 2 * ticksPerSecond
 	guestQuestionInterval     = 10 * ticksPerSecond
+	// successorQuestionInterval is that of a holder which cannot reach the physical network.
+	successorQuestionInterval = 2
 )
 
 // state is what this hypervisor knows of a gateway.
@@ -67,7 +69,9 @@ func (s *state) isReady() bool {
 func (s *state) isOutdated() bool { return s.term>>termCounterWidth > s.Generation }
 
 // hasEarlierClaim reports whether the latest known claim was made with an earlier list of candidates. No claim has the counter 0.
-func (s *state) hasEarlierClaim() bool { return s.term != 0 && s.term <= s.Generation<<termCounterWidth }
+func (s *state) hasEarlierClaim() bool {
+	return s.term != 0 && s.term <= s.Generation<<termCounterWidth
+}
 
 // listAskedFormer returns the former candidates if one of them may still hold the gateway.
 func (s *state) listAskedFormer() []entry.IP {
@@ -281,6 +285,13 @@ func (e *Elector) acceptsPreemption(current *state, sender entry.IP, received re
 // repeatMessages sends what is due in this tick.
 func (e *Elector) repeatMessages(current *state) {
 	switch {
+	case current.holder == e.tunnelIP && current.IsUnmapped && current.handover == nil:
+		// The first answer with flagReady starts a handover.
+		if e.tickCount%successorQuestionInterval == 0 {
+			for _, tunnelIP := range current.Candidates {
+				e.sendReport(current, tunnelIP, flagQuestion)
+			}
+		}
 	case current.isConfirmed:
 		e.repeatAnnouncements(current)
 	case current.isLocal():

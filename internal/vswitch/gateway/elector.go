@@ -154,7 +154,7 @@ func (e *Elector) putGateway(router uint32, gateway *Gateway) {
 		e.states[router] = current
 	case current.hasDeparted() && !gateway.isLocal():
 		return
-	case current.Slot != gateway.Slot || current.IsInstalled != gateway.IsInstalled:
+	case current.Slot != gateway.Slot || current.IsInstalled != gateway.IsInstalled || current.IsUnmapped != gateway.IsUnmapped:
 		current.announcementAge = -1
 	}
 	isChanged := current.Gateway == nil || current.Generation != gateway.Generation || current.IsInstalled != gateway.IsInstalled

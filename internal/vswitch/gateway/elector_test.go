@@ -92,6 +92,20 @@ func TestHolderIsRemovedWhileItsAgentIsDown(t *testing.T) {
 	s.requireHolder(1)
 }
 
+func TestHolderWithoutAnUplinkHandsTheGatewayOver(t *testing.T) {
+	s := newSimulation(t, 1, 0, 1)
+	s.setControllers(false)
+	s.hosts[0].translatedPorts[1024], s.hosts[0].hasUplink = true, false
+	s.runFor(3 * TickInterval)
+	s.requireHolder(1)
+	require.Len(t, s.hosts[1].translatedPorts, 1)
+	s.hosts[1].hasUplink = false
+	s.runFor(time.Minute)
+	s.hosts[0].hasUplink = true
+	s.runFor(3 * TickInterval)
+	s.requireHolder(0)
+}
+
 func TestCandidateWaitsForItsFlows(t *testing.T) {
 	s := newSimulation(t, 1, 0)
 	s.hosts[1].hasFlows = false
@@ -159,7 +173,7 @@ func TestFirstCandidateHoldsTheGatewayAfterRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s, first := newSimulation(t, seed, 0, 1, 2), 0
 			for range 30 {
-				switch host := s.hosts[s.random.IntN(hostCount)]; s.random.IntN(7) {
+				switch host := s.hosts[s.random.IntN(hostCount)]; s.random.IntN(8) {
 				case 0:
 					host.hasSwitch = !host.hasSwitch
 				case 1:
@@ -176,12 +190,14 @@ func TestFirstCandidateHoldsTheGatewayAfterRandomFaults(t *testing.T) {
 					candidates := s.random.Perm(hostCount - 1)[:1+s.random.IntN(3)]
 					first = candidates[0]
 					s.setCandidates(candidates...)
+				case 7:
+					host.hasUplink = !host.hasUplink
 				}
 				s.runFor(time.Duration(s.random.IntN(15)) * TickInterval)
 			}
 			s.lossPercent = 0
 			for _, host := range s.hosts {
-				host.hasSwitch, host.hasUnderlay, host.hasController = true, true, true
+				host.hasSwitch, host.hasUnderlay, host.hasController, host.hasUplink = true, true, true, true
 				if host.elector == nil {
 					host.startAgent()
 				}

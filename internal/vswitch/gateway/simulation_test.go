@@ -48,8 +48,8 @@ type simulatedHost struct {
 	elector  *Elector
 	holders  map[uint32]entry.IP
 	// gateway is the agent's view, which follows the intent only with a controller.
-	gateway                                         Gateway
-	hasController, hasSwitch, hasUnderlay, hasFlows bool
+	gateway                                                    Gateway
+	hasController, hasSwitch, hasUnderlay, hasFlows, hasUplink bool
 	// translatedPorts is the conntrack zone.
 	translatedPorts map[uint16]bool
 	// claimCount counts the frames with the gateway's address as the sender.
@@ -61,7 +61,7 @@ func newSimulation(t *testing.T, seed uint64, candidates ...int) *simulation {
 	for index := range hostCount {
 		s.hosts = append(s.hosts, &simulatedHost{
 			simulation: s, tunnelIP: entry.IP(0x0a000001 + index), holders: map[uint32]entry.IP{}, translatedPorts: map[uint16]bool{},
-			hasController: true, hasSwitch: true, hasUnderlay: true, hasFlows: true,
+			hasController: true, hasSwitch: true, hasUnderlay: true, hasFlows: true, hasUplink: true,
 		})
 	}
 	s.setCandidates(candidates...)
@@ -140,7 +140,7 @@ func (h *simulatedHost) readView() *View {
 		}
 	}
 	gateway := h.gateway
-	gateway.IsInstalled = gateway.isLocal() && h.hasFlows
+	gateway.IsInstalled, gateway.IsUnmapped = gateway.isLocal() && h.hasFlows, gateway.isLocal() && !h.hasUplink
 	view := &View{TunnelIP: h.tunnelIP, Gateways: map[uint32]*Gateway{testRouter: &gateway}}
 	for _, other := range h.hosts {
 		if other != h {
@@ -186,6 +186,9 @@ func (h *simulatedHost) sendTunneledFrame(receiver *simulatedHost, frame []byte)
 }
 
 func (h *simulatedHost) sendPhysicalFrame(frame []byte) {
+	if !h.hasUplink {
+		return
+	}
 	decoded, _ := decodeARP(frame)
 	destination, source, gatewayMAC := entry.NewMAC(frame[:6]), entry.NewMAC(frame[6:12]), entry.GetFloatingMAC(testAddress)
 	if source == gatewayMAC {
@@ -201,7 +204,7 @@ func (h *simulatedHost) sendPhysicalFrame(frame []byte) {
 	for _, other := range h.hosts {
 		isReceiver := destination == broadcastMAC || destination == flow.GetGatewayHostMAC(other.tunnelIP) ||
 			destination == gatewayMAC && (h.macLocation == nil || h.macLocation == other)
-		if other != h && isReceiver && other.gateway.isLocal() {
+		if other != h && other.hasUplink && isReceiver && other.gateway.isLocal() {
 			other.receivePacket(frame, flow.RequestGatewayARP, 0)
 		}
 	}

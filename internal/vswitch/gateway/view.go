@@ -32,7 +32,7 @@ type Gateway struct {
 	IPv6 entry.IPv6
 	// BroadcastInterval is the number of seconds between two announcements, after the first minute.
 	BroadcastInterval int
-	// IsInstalled says that the switch has the gateway's flows, and IsUnmapped that it has no port to the physical network.
+	// IsInstalled says that the switch has the gateway's flows, and IsUnmapped that it has no port to the physical network, or no link there.
 	IsInstalled, IsUnmapped bool
 }
 

@@ -37,7 +37,7 @@ type gatewayLink struct {
 	isCurrent atomic.Bool
 	// packets is nil while no Elector has a gateway.
 	packets atomic.Pointer[chan responder.Packet]
-	// writeSignal follows a write to the tables of gateways.
+	// writeSignal follows a write to the tables of gateways, and a change of vswitch.Health.DisconnectedNetworks.
 	writeSignal chan struct{}
 	// retainedZones is sorted.
 	retainedZones atomic.Pointer[[]uint16]
@@ -162,13 +162,15 @@ func (h *electorHost) readViews() {
 
 // addSwitchState waits for a write that is under way.
 func (s *Switch) addSwitchState(view *gateway.View) {
-	unmapped := s.GetHealth().UnmappedNetworks
+	health := s.GetHealth()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	link := s.liveLink.Load()
 	for _, current := range view.Gateways {
 		_, isUsed := s.zones.used[current.Slot]
-		current.IsInstalled, current.IsUnmapped = isUsed && link != nil && !link.needsSynchronize, slices.Contains(unmapped, current.Network)
+		current.IsInstalled = isUsed && link != nil && !link.needsSynchronize
+		current.IsUnmapped = slices.Contains(health.UnmappedNetworks, current.Network) ||
+			len(current.Candidates) > 1 && slices.Contains(health.DisconnectedNetworks, current.Network)
 	}
 }
 

@@ -28,6 +28,8 @@ type observation struct {
 	physicalNetworks []entry.NameHash
 	// reachableNetworks are those of physicalNetworks whose bridge is usable.
 	reachableNetworks []entry.NameHash
+	// disconnectedNetworks are those of reachableNetworks for which isDisconnected holds.
+	disconnectedNetworks []entry.NameHash
 	// canTrace means that the switch answers and has its Geneve port. Otherwise routes is empty.
 	canTrace     bool
 	datapathType string
@@ -126,6 +128,7 @@ func (s *Switch) computeHealth(o *observation, requirements vswitch.Requirements
 	health := vswitch.Health{
 		Problems:     slices.Concat(s.databaseProblems, o.problems, tunnelProblems, s.limiterFindings.problems, o.listProviderProblems(requirements)),
 		LimitedSlots: s.limiterFindings.limitedSlots, UnreachablePeers: unreachablePeers, UnmappedNetworks: o.listUnmappedNetworks(requirements),
+		DisconnectedNetworks: o.listDisconnectedNetworks(requirements),
 	}
 	for _, failed := range slices.Sorted(maps.Keys(s.auxiliaryErrors)) {
 		if message := s.auxiliaryErrors[failed]; message != "" {
@@ -164,6 +167,9 @@ func (s *Switch) updateHealth(update func()) {
 		return
 	}
 	s.health.Store(&next)
+	if !slices.Equal(previous.DisconnectedNetworks, next.DisconnectedNetworks) {
+		wait.Signal(s.gateways.writeSignal)
+	}
 	for _, problem := range next.Problems {
 		if !slices.Contains(previous.Problems, problem) {
 			s.getProblemLogger(problem).Warn("found a problem")

@@ -93,8 +93,34 @@ func (s *Switch) examineMappings(database *database, own *bridgeRow, observed *o
 			observed.addProblem(vswitch.ScopeSetup, "bridge %s of physical network %q %s", s.config.BridgeMappings[network], network, defect)
 		} else {
 			observed.reachableNetworks = append(observed.reachableNetworks, entry.HashPhysicalNetwork(network))
+			if isDisconnected(database, own, s.config.BridgeMappings[network]) {
+				observed.disconnectedNetworks = append(observed.disconnectedNetworks, entry.HashPhysicalNetwork(network))
+			}
 		}
 	}
+}
+
+// isDisconnected reports whether the bridge called name has interfaces besides its own and the patch port to own, and all of them are down.
+func isDisconnected(database *database, own *bridgeRow, name string) (hasDownInterface bool) {
+	for _, row := range database.listAllInterfaces() {
+		if row.bridge.Name == name && row.Name != name && row.Name != getPatchName(name, own.Name) {
+			if !row.isDown() {
+				return false
+			}
+			hasDownInterface = true
+		}
+	}
+	return hasDownInterface
+}
+
+func (o *observation) listDisconnectedNetworks(requirements vswitch.Requirements) (networks []uint32) {
+	for network, provider := range requirements.Providers {
+		if slices.Contains(o.disconnectedNetworks, provider.PhysicalNetwork) {
+			networks = append(networks, network)
+		}
+	}
+	slices.Sort(networks)
+	return networks
 }
 
 func (o *observation) listUnmappedNetworks(requirements vswitch.Requirements) []uint32 {
