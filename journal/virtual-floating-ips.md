@@ -1,0 +1,20 @@
+# A floating IP that follows a virtual IP
+
+## Problem
+
+Octavia and keepalived put a floating IP on an unbound port that only reserves an address, which guests claim through an address pair. A floating IP had flows only on the hypervisor of its port, so such a one had none.
+
+| Option | Result |
+|---|---|
+| The agent reports the holder, and a controller moves the floating IP | Not built. A failover would need a majority, and liveness would become intent. |
+| **Each port with that /32 pair has the floating IP's flows** | Chosen. The learned holder of the virtual IP decides which switch receives and announces it, so a move writes no compiled flow. |
+
+## Cost
+
+- The hypervisors of all those ports need the bridge mapping.
+- A wider pair does not count: it would give each port with 0.0.0.0/0 the flows of every floating IP in its network.
+- While the former holder's agent is down, its switch still answers ARP for the floating IP.
+- `trace` says unknown, because no controller knows the holder.
+- The differential test does not cover it, because none of its guests announces an address.
+
+**Tests.** `TestFloatingIPFollowsAVirtualIP`, on both datapaths, and `test_floating_ip_follows_a_virtual_ip` of the Neutron driver.
