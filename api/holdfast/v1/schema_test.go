@@ -31,6 +31,6 @@ func TestEveryResourceFieldHasASchemaVersion(t *testing.T) {
 	assert.Len(t, fieldSchemaVersions, explicitCount)
 	assert.Equal(t, map[string]int{
 		"Resource": 7, "Hypervisor": 2, "Network": 3, "Port": 6, "SecurityGroup": 2, "SecurityRule": 8, "Router": 4, "Gateway": 4, "RouterInterface": 3, "Route": 2,
-		"DHCP": 5, "Provider": 2, "AddressPair": 2, "FloatingIP": 6, "Subnet": 2,
+		"DHCP": 5, "Provider": 2, "AddressPair": 2, "FloatingIP": 6, "Subnet": 2, "Bandwidth": 3,
 	}, implicitCounts)
 }
