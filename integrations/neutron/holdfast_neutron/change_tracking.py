@@ -155,7 +155,7 @@ def submit_changes(session: Session) -> None:
     if changes.access_changed - changes.created - changes.deleted and tables.get_variable(connection, tables.OUTAGE):
         raise OutageError
     to_validate = resolve_keys(connection, changes.to_validate, changes.created)
-    validation.validate_resources(connection, to_validate, changes.created)
+    validation.validate_resources(connection, to_validate)
     changed = resolve_keys(connection, changes.changed, changes.created)
     changed_ids, validated_ids = group_ids(changes.changed), group_ids(to_validate)
     network_ids = changes.toggled_network_ids | changed_ids[NETWORK_PORTS]

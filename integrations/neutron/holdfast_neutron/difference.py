@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 from holdfast_neutron.client import JSON
 from holdfast_neutron.errors import UnsupportedError
 from holdfast_neutron.kinds import KINDS, SECURITY_GROUP, Key
+from holdfast_neutron.translation import get_ip_version
 
 OWNER_LABEL = "neutron"
 # For these, 0 differs from an omitted field.
@@ -73,6 +74,7 @@ def find_difference(key: Key, record: Any | None, resource: JSON | None, owner_l
     names = sorted(name for name in {*normal_desired, *normal_actual} if normal_desired.get(name) != normal_actual.get(name))
     description = "; ".join(f"{name} is {normal_actual.get(name)!r}, expected {normal_desired.get(name)!r}" for name in names)
     if "ips" in desired:
-        # DHCP offers a port's first IP, so adding an address must not move that one.
-        desired["ips"] = sorted(desired["ips"], key=lambda ip: ip not in actual.get("ips", [])[:1])
+        # DHCP offers a port's first IPv4 address, so adding an address must not move that one.
+        offered = [ip for ip in actual.get("ips", []) if get_ip_version(ip) == 4][:1]
+        desired["ips"] = sorted(desired["ips"], key=lambda ip: ip not in offered)
     return Difference(key, description, {"put": {key.kind: desired}, **precondition})

@@ -57,7 +57,9 @@ NETWORK_ROWS = (
 SEGMENT_ROWS = select_columns(segments, "network_id network_type physical_network segmentation_id").where(
     segments.c.network_id.in_(IDS)
 )
-SUBNET_ROWS = select_columns(subnets, "network_id id cidr gateway_ip enable_dhcp").where(subnets.c.network_id.in_(IDS))
+SUBNET_ROWS = select_columns(subnets, "network_id id cidr gateway_ip enable_dhcp ipv6_address_mode ipv6_ra_mode").where(
+    subnets.c.network_id.in_(IDS)
+)
 NAME_SERVER_ROWS = (
     select_columns(name_servers, "subnet_id address").where(name_servers.c.subnet_id.in_(IDS)).order_by(name_servers.c.order)
 )
@@ -71,8 +73,9 @@ def load_networks(connection: Connection, ids: Collection[str]) -> dict[str, rec
     for network_id, *values in fetch_rows(connection, SEGMENT_ROWS, result):
         result[network_id].segments.append(records.Segment(*values))
     subnets_by_id = {}
-    for network_id, *values in fetch_rows(connection, SUBNET_ROWS, result):
+    for network_id, *values, address_mode, ra_mode in fetch_rows(connection, SUBNET_ROWS, result):
         subnet = subnets_by_id[values[0]] = records.Subnet(*values)
+        subnet.ipv6_address_mode, subnet.ipv6_ra_mode = address_mode, ra_mode
         result[network_id].subnets.append(subnet)
     for subnet_id, address in fetch_rows(connection, NAME_SERVER_ROWS, subnets_by_id):
         subnets_by_id[subnet_id].dns_nameservers.append(address)

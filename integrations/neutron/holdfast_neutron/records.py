@@ -38,6 +38,8 @@ class Subnet:
     enable_dhcp: bool
     dns_nameservers: list[str] = field(default_factory=list)
     host_routes: list[Route] = field(default_factory=list)
+    ipv6_address_mode: str | None = None
+    ipv6_ra_mode: str | None = None
 
 
 @dataclass(slots=True)

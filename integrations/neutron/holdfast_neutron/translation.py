@@ -18,10 +18,11 @@ from holdfast_neutron.errors import UnsupportedError
 
 DEFAULT_TENANT = "neutron"
 DEFAULT_PREFIX = "0.0.0.0/0"
-MIN_MTU, MAX_MTU = 576, 65535
+MIN_MTU, MIN_IPV6_MTU, MAX_MTU = 576, 1280, 65535
 MAX_CIDRS = MAX_PORT_IPS = MAX_ADDRESS_PAIRS = 256
 MAX_PORT_GROUPS = 32
-MAX_GATEWAY_IPS = 1
+MAX_GATEWAY_IPS_PER_VERSION = 1
+MAX_ADVERTISED_SUBNETS = 16
 MAX_DNS_SERVERS = 8
 MAX_HOST_ROUTES = 24
 MAX_ROUTE_BYTES = 360
@@ -29,31 +30,54 @@ MAX_KBPS, MAX_BURST_KBIT = 1_000_000_000, 4_000_000
 # As the nexthop of a host route, this puts its destination on the link.
 ON_LINK = "0.0.0.0"
 INSTANCE_ID_PATTERN = re.compile(r"[!-~]{1,255}")
-RESERVED_PREFIXES = [ipaddress.IPv4Network(prefix) for prefix in ("0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/4", "255.255.255.255")]
+RESERVED_PREFIXES = [ipaddress.ip_network(prefix) for prefix in ("0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/4", "255.255.255.255")]
+RESERVED_PREFIXES += [ipaddress.ip_network(prefix) for prefix in ("::/96", "::ffff:0:0/96", "ff00::/8")]
+LINK_LOCAL_PREFIX = ipaddress.ip_network("fe80::/10")
+# Open vSwitch skips these on its way to the protocol.
+IPV6_EXTENSION_HEADERS = frozenset({43, 44, 51, 60})
 PROTOCOL_NAMES = {0: "any", 1: "icmp", 6: "tcp", 17: "udp", 132: "sctp"}
 # These ports stand for an address of a router or floating IP.
 ROUTING_DEVICE_OWNERS = frozenset(
     {constants.DEVICE_OWNER_ROUTER_INTF, constants.DEVICE_OWNER_ROUTER_GW, constants.DEVICE_OWNER_FLOATINGIP}
 )
 
+Prefix = ipaddress.IPv4Network | ipaddress.IPv6Network
+
 
 def get_tenant(project_id: str | None) -> str:
     return project_id or DEFAULT_TENANT
 
 
-def parse_prefix(field_name: str, text: str) -> ipaddress.IPv4Network:
+def parse_prefix(text: str) -> Prefix:
     """Clears the host bits, which Neutron stores and ignores."""
-    prefix = ipaddress.ip_network(text, strict=False)
-    if isinstance(prefix, ipaddress.IPv6Network):
-        raise UnsupportedError("IPv6", f"{field_name} is {text}")
-    return prefix
+    return ipaddress.ip_network(text, strict=False)
 
 
-def parse_unicast_prefix(field_name: str, text: str) -> ipaddress.IPv4Network:
-    prefix = parse_prefix(field_name, text)
-    if any(prefix.subnet_of(reserved) for reserved in RESERVED_PREFIXES):
+def get_ip_version(text: str) -> int:
+    return 6 if ":" in text else 4
+
+
+def is_within(inner: Prefix, outer: Prefix) -> bool:
+    """Unlike subnet_of, it accepts two IP versions."""
+    return inner.network_address in outer and inner.prefixlen >= outer.prefixlen
+
+
+def parse_unicast_prefix(field_name: str, text: str, *, may_be_link_local: bool = False) -> Prefix:
+    prefix = parse_prefix(text)
+    if any(is_within(prefix, reserved) for reserved in RESERVED_PREFIXES):
         raise UnsupportedError("addresses that cannot carry unicast traffic", f"{field_name} is {text}")
+    if not may_be_link_local and is_within(prefix, LINK_LOCAL_PREFIX):
+        raise UnsupportedError("link-local IPv6 addresses in this field", f"{field_name} is {text}")
     return prefix
+
+
+def get_sort_key(prefix: Prefix) -> tuple[int, int, int]:
+    return prefix.version, int(prefix.network_address), prefix.prefixlen
+
+
+def format_address(text: str) -> str:
+    """Returns the spelling that Holdfast returns."""
+    return str(ipaddress.ip_address(text)) if get_ip_version(text) == 6 else text
 
 
 def parse_mac(field_name: str, text: str) -> str:
@@ -74,14 +98,14 @@ def translate_routes(field_name: str, routes: Iterable[records.Route]) -> list[J
         if next_hops.setdefault(destination, route.next_hop) != route.next_hop:
             detail = f"{field_name} has {next_hops[destination]} and {route.next_hop} for {destination}"
             raise UnsupportedError("several next hops for one destination", detail)
-    return [{"destination": destination, "next_hop": next_hop} for destination, next_hop in next_hops.items()]
+    return [{"destination": destination, "next_hop": format_address(next_hop)} for destination, next_hop in next_hops.items()]
 
 
 def translate_network(network: records.Network) -> JSON:
     if not MIN_MTU <= network.mtu <= MAX_MTU:
         raise UnsupportedError(f"an MTU outside {MIN_MTU} to {MAX_MTU}", f"mtu is {network.mtu}")
     check_count("subnets in a network", network.subnets, MAX_CIDRS)
-    prefixes = sorted(parse_unicast_prefix("cidr", subnet.cidr) for subnet in network.subnets)
+    prefixes = sorted((parse_unicast_prefix("cidr", subnet.cidr) for subnet in network.subnets), key=get_sort_key)
     # Neutron's policy decides who creates ports, pairs and router interfaces. An administrator may do so in any network.
     fields: JSON = {"tenant": get_tenant(network.project_id), "cidrs": [str(prefix) for prefix in prefixes], "shared": True}
     fields["trusted_tenants"] = ["*"]
@@ -91,6 +115,8 @@ def translate_network(network: records.Network) -> JSON:
     if provider := translate_segments(network.segments):
         fields["provider"] = provider
     subnets = [translate_subnet(network, subnet, prefixes) for subnet in network.subnets]
+    advertised = [subnet for subnet in subnets if "ipv6_address_mode" in subnet]
+    check_count("IPv6 subnets with enable_dhcp in a network", advertised, MAX_ADVERTISED_SUBNETS)
     return fields | {"mtu": network.mtu, "subnets": sorted(subnets, key=lambda subnet: subnet["cidr"])}
 
 
@@ -105,18 +131,51 @@ def translate_segments(segments: list[records.Segment]) -> JSON | None:
     return {"physical_network": physical_network, "vlan": segmentation_id or 0}
 
 
-def translate_subnet(network: records.Network, subnet: records.Subnet, prefixes: list[ipaddress.IPv4Network]) -> JSON:
-    fields: JSON = {"cidr": str(parse_prefix("cidr", subnet.cidr))}
+def translate_subnet(network: records.Network, subnet: records.Subnet, prefixes: list[Prefix]) -> JSON:
+    fields: JSON = {"cidr": str(parse_prefix(subnet.cidr))}
+    if get_ip_version(subnet.cidr) == 6:
+        return fields | translate_ipv6_options(network, subnet, prefixes)
     # The packets of floating IPs follow dhcp.gateway and dhcp.routes of their subnet.
     needs_options = subnet.enable_dhcp or (network.is_external and network.is_provider)
     return fields | ({"dhcp": translate_dhcp_options(subnet, prefixes)} if needs_options else {})
 
 
-def translate_dhcp_options(subnet: records.Subnet, prefixes: list[ipaddress.IPv4Network]) -> JSON:
+def translate_ipv6_options(network: records.Network, subnet: records.Subnet, prefixes: list[Prefix]) -> JSON:
+    if subnet.cidr == constants.PROVISIONAL_IPV6_PD_PREFIX:
+        raise UnsupportedError("prefix delegation", f"cidr is {subnet.cidr}")
+    if network.mtu < MIN_IPV6_MTU:
+        raise UnsupportedError(f"IPv6 with an MTU below {MIN_IPV6_MTU}", f"mtu is {network.mtu}")
+    if subnet.host_routes:
+        raise UnsupportedError("host_routes in an IPv6 subnet", f"a destination is {subnet.host_routes[0].destination}")
+    options: JSON = {}
+    if subnet.gateway_ip:
+        gateway = parse_unicast_prefix("gateway_ip", subnet.gateway_ip, may_be_link_local=network.is_provider)
+        if not any(is_within(gateway, prefix) for prefix in [*prefixes, LINK_LOCAL_PREFIX]):
+            raise UnsupportedError("an IPv6 gateway outside the network's subnets", f"gateway_ip is {subnet.gateway_ip}")
+        options["gateway"] = format_address(subnet.gateway_ip)
+    # Without ipv6_ra_mode, the physical routers advertise the prefix, and SLAAC needs nothing else.
+    is_configured_outside = network.is_provider and not subnet.ipv6_ra_mode and subnet.ipv6_address_mode == constants.IPV6_SLAAC
+    if not subnet.enable_dhcp or is_configured_outside:
+        return {"dhcp": options} if options and network.is_external and network.is_provider else {}
+    # :: is Neutron's notation for no server.
+    options["dns_servers"] = [address for address in map(format_address, subnet.dns_nameservers) if address != "::"]
+    for address in options["dns_servers"]:
+        check_dns_server(address, 6)
+    check_count("dns_nameservers", options["dns_servers"], MAX_DNS_SERVERS)
+    mode = subnet.ipv6_address_mode or subnet.ipv6_ra_mode or constants.DHCPV6_STATEFUL
+    return {"ipv6_address_mode": mode.replace("-", "_"), "dhcp": options}
+
+
+def check_dns_server(address: str, ip_version: int) -> None:
+    if parse_unicast_prefix("an element of dns_nameservers", address, may_be_link_local=True).version != ip_version:
+        raise UnsupportedError("DNS servers of another IP version than their subnet", f"dns_nameservers has {address}")
+
+
+def translate_dhcp_options(subnet: records.Subnet, prefixes: list[Prefix]) -> JSON:
     # 0.0.0.0 is Neutron's notation for no server.
     dns_servers = [address for address in subnet.dns_nameservers if address != "0.0.0.0"]
     for address in dns_servers:
-        parse_unicast_prefix("an element of dns_nameservers", address)
+        check_dns_server(address, 4)
     check_count("dns_nameservers", dns_servers, MAX_DNS_SERVERS)
     check_count("host_routes", subnet.host_routes, MAX_HOST_ROUTES)
     next_hops = [
@@ -136,13 +195,13 @@ def translate_dhcp_options(subnet: records.Subnet, prefixes: list[ipaddress.IPv4
     return {"gateway": gateway, "dns_servers": dns_servers, "routes": routes}
 
 
-def find_link_prefix(field_name: str, next_hop: str, prefixes: list[ipaddress.IPv4Network]) -> ipaddress.IPv4Network:
+def find_link_prefix(field_name: str, next_hop: str, prefixes: list[Prefix]) -> Prefix:
     """Returns the subnet that has next_hop, or else its own /32."""
     host = parse_unicast_prefix(field_name, next_hop)
-    return next((prefix for prefix in prefixes if host.subnet_of(prefix)), host)
+    return next((prefix for prefix in prefixes if is_within(host, prefix)), host)
 
 
-def check_route_bytes(routes: list[JSON], prefixes: list[ipaddress.IPv4Network]) -> None:
+def check_route_bytes(routes: list[JSON], prefixes: list[Prefix]) -> None:
     """A DHCP reply also has a route of 9 bytes to each link prefix with a next hop, and two to the agent's services."""
     links = {find_link_prefix("nexthop", route["next_hop"], prefixes) for route in routes if route["next_hop"] != ON_LINK}
     lengths = (ipaddress.IPv4Network(route["destination"]).prefixlen for route in routes)
@@ -152,10 +211,11 @@ def check_route_bytes(routes: list[JSON], prefixes: list[ipaddress.IPv4Network])
         )
 
 
-def is_host_address(text: str, prefixes: Iterable[ipaddress.IPv4Network]) -> bool:
+def is_host_address(text: str, prefixes: Iterable[Prefix]) -> bool:
     address = ipaddress.ip_address(text)
     return any(
-        address in prefix and (prefix.prefixlen >= 31 or address not in (prefix.network_address, prefix.broadcast_address))
+        address in prefix
+        and (prefix.version == 6 or prefix.prefixlen >= 31 or address not in (prefix.network_address, prefix.broadcast_address))
         for prefix in prefixes
     )
 
@@ -167,7 +227,7 @@ def translate_port(port: records.Port) -> JSON | None:
     fields: JSON = {
         "network": port.network_id,
         "mac": parse_mac("mac_address", port.mac_address),
-        "ips": sorted(port.ip_addresses),
+        "ips": sorted(map(format_address, port.ip_addresses)),
     }
     # Nova gives an instance's metadata only to a port of its project, so a device_id discloses nothing of another.
     if port.project_id and port.project_id != port.network_project_id:
@@ -203,7 +263,7 @@ def translate_address_pairs(port: records.Port) -> list[JSON]:
     pairs = set()
     for pair in port.address_pairs:
         mac = parse_mac("a mac_address of allowed_address_pairs", pair.mac_address)
-        prefix = parse_unicast_prefix("an ip_address of allowed_address_pairs", pair.ip_address)
+        prefix = parse_unicast_prefix("an ip_address of allowed_address_pairs", pair.ip_address, may_be_link_local=True)
         pairs.add((str(prefix), "" if mac == port.mac_address.lower() else mac))
     return [{"cidr": cidr, "mac": mac} for cidr, mac in sorted(pairs)]
 
@@ -224,18 +284,20 @@ def translate_security_group(group: records.SecurityGroup) -> JSON:
     return {"tenant": tenant, "shared": any(get_tenant(project_id) != tenant for project_id in group.user_project_ids)}
 
 
-def translate_security_rule(rule: records.SecurityRule) -> JSON | None:
-    if rule.ethertype != constants.IPv4:
-        # Neutron adds IPv6 rules to each new group. They admit nothing while no subnet has IPv6,
-        # and validation.py rejects those that a caller asks for.
-        return None
+def translate_security_rule(rule: records.SecurityRule) -> JSON:
     if rule.remote_address_group_id:
         raise UnsupportedError("address groups", f"remote_address_group_id is {rule.remote_address_group_id}")
     number = int(constants.IP_PROTOCOL_MAP.get(rule.protocol, rule.protocol or 0))
     protocol = PROTOCOL_NAMES.get(number, str(number))
     fields: JSON = {"security_group": rule.security_group_id, "direction": rule.direction, "protocol": protocol}
+    if rule.ethertype == constants.IPv6:
+        if number in IPV6_EXTENSION_HEADERS:
+            raise UnsupportedError("rules for IPv6 extension headers", f"protocol is {rule.protocol}")
+        fields["ip_version"] = 6
+        if number in (constants.PROTO_NUM_ICMP, constants.PROTO_NUM_IPV6_ICMP):
+            protocol = fields["protocol"] = "icmpv6"
     bounds = (rule.port_range_min, rule.port_range_max)
-    if protocol == "icmp":
+    if protocol in ("icmp", "icmpv6"):
         fields |= {name: bound for name, bound in zip(("icmp_type", "icmp_code"), bounds, strict=True) if bound is not None}
     elif bounds != (None, None):
         if protocol not in ("tcp", "udp", "sctp"):
@@ -243,13 +305,13 @@ def translate_security_rule(rule: records.SecurityRule) -> JSON | None:
         fields["port_min"], fields["port_max"] = bounds
     if rule.remote_group_id:
         fields["remote_group"] = rule.remote_group_id
-    elif rule.remote_ip_prefix and (prefix := parse_prefix("remote_ip_prefix", rule.remote_ip_prefix)).prefixlen > 0:
+    elif rule.remote_ip_prefix and (prefix := parse_prefix(rule.remote_ip_prefix)).prefixlen > 0:
         fields["remote_cidr"] = str(prefix)
     return fields
 
 
 def translate_router(router: records.Router) -> JSON:
-    check_count("external_fixed_ips", router.gateway.ip_addresses if router.gateway else [], MAX_GATEWAY_IPS)
+    check_gateway_ips(router.gateway.ip_addresses if router.gateway else [])
     routes = translate_routes("routes", router.routes)
     fields: JSON = {"tenant": get_tenant(router.project_id)}
     if not router.admin_state_up:
@@ -257,14 +319,14 @@ def translate_router(router: records.Router) -> JSON:
     # A router has one MAC in a network: that of its oldest port there.
     macs = {interface.network_id: parse_mac("mac_address", interface.mac_address) for interface in reversed(router.interfaces)}
     interfaces = [
-        {"network": interface.network_id, "ip": interface.ip_address, "mac": macs[interface.network_id]}
+        {"network": interface.network_id, "ip": format_address(interface.ip_address), "mac": macs[interface.network_id]}
         for interface in router.interfaces
         if interface.is_enabled
     ]
     if (gateway := router.gateway) and gateway.can_forward:
         fields["gateway"] = {
             "network": gateway.network_id,
-            "ips": gateway.ip_addresses,
+            "ips": sorted(map(format_address, gateway.ip_addresses)),
             "hypervisors": gateway.hypervisors,
             "snat_disabled": not router.enable_snat,
         }
@@ -273,8 +335,21 @@ def translate_router(router: records.Router) -> JSON:
     return fields | {"interfaces": interfaces, "routes": routes}
 
 
-def list_gateway_prefixes(gateway: records.Gateway | None) -> list[ipaddress.IPv4Network]:
-    return [parse_prefix("cidr", cidr) for cidr in gateway.cidrs] if gateway else []
+def check_gateway_ips(addresses: list[str]) -> None:
+    versions = [get_ip_version(address) for address in addresses]
+    if 6 in versions and 4 not in versions:
+        raise UnsupportedError("a gateway without an IPv4 address", f"external_fixed_ips has only {addresses[0]}")
+    for version in (4, 6):
+        of_version = [other for other in versions if other == version]
+        check_count(f"external_fixed_ips of IPv{version}", of_version, MAX_GATEWAY_IPS_PER_VERSION)
+
+
+def list_gateway_prefixes(gateway: records.Gateway | None) -> list[Prefix]:
+    """A gateway without an IPv6 address reaches no IPv6 subnet."""
+    if not gateway:
+        return []
+    versions = {4, *map(get_ip_version, gateway.ip_addresses)}
+    return [parse_prefix(cidr) for cidr in gateway.cidrs if get_ip_version(cidr) in versions]
 
 
 def translate_floating_ip(floating_ip: records.FloatingIP) -> JSON:

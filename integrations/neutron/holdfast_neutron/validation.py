@@ -4,11 +4,9 @@ The translation checks each record by itself. This module adds the rules that sp
 Concurrent transactions can each pass and together break a rule; Holdfast then rejects one.
 """
 
-import ipaddress
 import itertools
 from collections.abc import Collection, Mapping
 
-from neutron_lib import constants
 from sqlalchemy.engine import Connection
 
 from holdfast_neutron import kinds, reader, records, translation
@@ -16,8 +14,8 @@ from holdfast_neutron.errors import UnsupportedError
 from holdfast_neutron.kinds import Key
 
 
-def validate_resources(connection: Connection, keys: Collection[Key], created_keys: Collection[Key]) -> None:
-    """Raises UnsupportedError. created_keys are the resources that the transaction creates."""
+def validate_resources(connection: Connection, keys: Collection[Key]) -> None:
+    """Raises UnsupportedError."""
     for key, record in kinds.load_records(connection, keys).items():
         kinds.KINDS[key.kind].translate_record(record)
         match record:
@@ -29,9 +27,6 @@ def validate_resources(connection: Connection, keys: Collection[Key], created_ke
                 validate_router(connection, record)
             case records.FloatingIP():
                 check_floating_network(reader.load_networks(connection, [record.network_id])[record.network_id])
-            case records.SecurityRule() if Key(kinds.SECURITY_GROUP, record.security_group_id) not in created_keys:
-                if record.ethertype != constants.IPv4:
-                    raise UnsupportedError("IPv6", f"ethertype is {record.ethertype}")
 
 
 def validate_router(connection: Connection, router: records.Router) -> None:
@@ -45,16 +40,25 @@ def check_router_networks(router: records.Router, networks: Mapping[str, records
     for network in networks.values():
         if network.is_provider:
             raise UnsupportedError("router interfaces on flat and vlan networks", f"network {network.id} is one")
-    # A Holdfast router reaches all subnets of an attached network.
-    prefixes = sorted(
-        (ipaddress.IPv4Network(subnet.cidr), network.id) for network in networks.values() for subnet in network.subnets
-    )
+    # A Holdfast router reaches all subnets of an attached network that have the IP version of one of its addresses there.
+    attached = {(interface.network_id, translation.get_ip_version(interface.ip_address)) for interface in router.interfaces}
+    prefixes = [
+        (translation.parse_prefix(subnet.cidr), network.id)
+        for network in networks.values()
+        for subnet in network.subnets
+        if (network.id, translation.get_ip_version(subnet.cidr)) in attached
+    ]
+    prefixes.sort(key=lambda pair: (translation.get_sort_key(pair[0]), pair[1]))
     for (first, first_id), (second, second_id) in itertools.pairwise(prefixes):
         if first.overlaps(second):
             detail = f"{first} of network {first_id} overlaps {second} of network {second_id}"
             raise UnsupportedError("overlapping subnets in the networks of one router", detail)
-    enabled_ids = {interface.network_id for interface in router.interfaces if interface.is_enabled}
-    reachable_prefixes = [prefix for prefix, network_id in prefixes if network_id in enabled_ids]
+    enabled = {
+        (interface.network_id, translation.get_ip_version(interface.ip_address))
+        for interface in router.interfaces
+        if interface.is_enabled
+    }
+    reachable_prefixes = [prefix for prefix, network_id in prefixes if (network_id, prefix.version) in enabled]
     reachable_prefixes += translation.list_gateway_prefixes(router.gateway)
     for route in router.routes:
         if not translation.is_host_address(route.next_hop, reachable_prefixes):

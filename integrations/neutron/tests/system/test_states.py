@@ -14,7 +14,10 @@ def assert_refused(message, function, *arguments, **fields):
 
 def test_unsupported_subnets(neutron, project):
     network = project.create_resource("network")
-    assert_refused("support IPv6: cidr is 2001:db8::/64", project.create_subnet, "2001:db8::/64", network, ip_version=6)
+    ipv6_routes = [{"destination": "2001:db8:9::/64", "nexthop": "2001:db8::9"}]
+    assert_refused(
+        "host_routes in an IPv6", project.create_subnet, "2001:db8::/64", network, ip_version=6, host_routes=ipv6_routes
+    )
     assert_refused("gateway_ip is 127.0.0.1", project.create_subnet, "10.0.1.0/24", network, gateway_ip="127.0.0.1")
     subnet = project.create_subnet("10.0.1.0/24", network)
     assert_refused("mtu is 500", neutron.update_resource, "network", network, mtu=500)
@@ -35,7 +38,7 @@ def test_fields_of_hidden_extensions(project):
 
 def test_unsupported_rules_and_ports(neutron, project):
     group = project.create_resource("security_group", name="web")
-    assert_refused("ethertype is IPv6", project.create_rule, group, ethertype="IPv6")
+    assert_refused("protocol is ipv6-frag", project.create_rule, group, ethertype="IPv6", protocol="ipv6-frag")
     assert_refused("protocol is udplite", project.create_rule, group, protocol="udplite", port_range_min=5, port_range_max=6)
     address_group = project.create_resource("address_group", addresses=["192.0.2.0/24"])
     assert_refused("support address groups", project.create_rule, group, remote_address_group_id=address_group["id"])

@@ -109,7 +109,7 @@ def test_only_an_external_network_keeps_its_gateway_without_dhcp(is_external, ha
         (create_network(segments=[Segment("geneve")] * 2), "has 2"),
         (create_network(create_subnet(cidr="0.1.0.0/16")), "cidr is 0.1.0.0/16"),
         (create_network(create_subnet(gateway_ip="10.0.1.255")), "gateway_ip is 10.0.1.255"),
-        (create_network(create_subnet(dns_nameservers=["2001:db8::53"])), "IPv6"),
+        (create_network(create_subnet(dns_nameservers=["2001:db8::53"])), "another IP version"),
         (create_network(create_subnet(dns_nameservers=[f"192.0.2.{host}" for host in range(1, 10)])), "more than 8"),
         (
             create_network(create_subnet(host_routes=[Route(f"10.9.{octet}.0/24", "10.0.1.9") for octet in range(25)])),
@@ -182,7 +182,7 @@ def test_address_pairs_are_normalized():
     ("port", "message"),
     [
         (create_port(security_group_ids=[f"group-{index}" for index in range(33)]), "more than 32"),
-        (create_port(address_pairs=[AddressPair("::/0", MAC)]), "IPv6"),
+        (create_port(address_pairs=[AddressPair("ff02::12", MAC)]), "cannot carry unicast"),
         (create_port(address_pairs=[AddressPair("10.0.1.99", "03:bf:0a:00:01:63")]), "multicast"),
     ],
 )
@@ -211,7 +211,24 @@ def test_rule(fields, expected):
 
 
 def test_ipv6_rule_does_not_become_an_ipv4_rule():
-    assert translation.translate_security_rule(create_rule(ethertype="IPv6")) is None
+    assert translation.translate_security_rule(create_rule(ethertype="IPv6"))["ip_version"] == 6
+
+
+@pytest.mark.parametrize(
+    ("segment", "enable_dhcp", "address_mode", "ra_mode", "expected_mode"),
+    [
+        (Segment("geneve"), False, None, None, None),
+        (Segment("geneve"), True, None, None, "dhcpv6_stateful"),
+        (Segment("geneve"), True, "slaac", None, "slaac"),
+        (Segment("geneve"), True, None, "dhcpv6-stateless", "dhcpv6_stateless"),
+        (Segment("flat", "physical"), True, "slaac", None, None),
+        (Segment("flat", "physical"), True, "slaac", "slaac", "slaac"),
+    ],
+)
+def test_ipv6_address_mode(segment, enable_dhcp, address_mode, ra_mode, expected_mode):
+    subnet = Subnet("subnet", "2001:db8::/64", "2001:db8::", enable_dhcp, ipv6_address_mode=address_mode, ipv6_ra_mode=ra_mode)
+    fields = translation.translate_network(create_network(subnet, segments=[segment]))
+    assert fields["subnets"][0].get("ipv6_address_mode") == expected_mode
 
 
 def test_state_from_before_the_driver_is_reported():
