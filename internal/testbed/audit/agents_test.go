@@ -126,6 +126,9 @@ func (r *run) observeAgents(ctx context.Context, group *agentGroup) {
 	}
 }
 
+// dhcpServerMAC is in a flow of every table, and belongs to no port.
+const dhcpServerMAC = "02:48:46:00:00:43"
+
 var (
 	macPattern    = regexp.MustCompile(`[=:](02(?::[0-9a-f]{2}){5})`)
 	tunnelPattern = regexp.MustCompile(`set_field:192\.0\.2\.(\d+)->tun_dst`)
@@ -140,7 +143,7 @@ func computeTableDigest(hypervisor int, flows string) (digest uint64) {
 			continue
 		}
 		match := macPattern.FindStringSubmatch(flow)
-		if match == nil {
+		if match == nil || match[1] == dhcpServerMAC {
 			continue
 		}
 		mac := match[1]
