@@ -33,3 +33,5 @@ Nova looks at `X-Metadata-Provider` before the instance's headers, so the proxy 
 ## Limits
 
 A connection does not move with the guest, and so the proxy closes each after one request. There is no metadata over IPv6.
+
+The proxy's veth device ends with the agent, and on the userspace datapath that costs tunnel packets. A stream of about 1,000 packets per second lost 49 to 63 in 40 restarts, none without `--metadata-url`, and 13 when an unrelated veth pair was created and deleted 40 times. A static route from `ovs/route/add` did not help. A fix needs a device that outlives the agent, such as a permanent veth pair with an ipvlan child in the proxy's namespace; that is untried.

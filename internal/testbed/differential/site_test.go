@@ -70,7 +70,11 @@ func newSite(t *testing.T, featureVersion uint32) *site {
 	for hostIndex, host := range s.fabric.hosts {
 		operations = append(operations, intenttest.Put(&holdfastv1.Hypervisor{Id: fmt.Sprint("hv-", hostIndex), TunnelIp: getTunnelIP(hostIndex)}),
 			intenttest.Put(newSentinelPort(hostIndex, 0)), intenttest.Put(newSentinelPort(hostIndex, 1)))
-		_, err := s.AddAgent(host, "--bridge-mappings", "physical:br-ex", "--metadata-url", metadataAPI.URL, "--metadata-secret-file", secretFile)
+		flags := []string{"--bridge-mappings", "physical:br-ex"}
+		if !s.fabric.isUserspace() { // See TestRestartOfAnAgentWithMetadataLosesNoPacket in ovscluster.
+			flags = append(flags, "--metadata-url", metadataAPI.URL, "--metadata-secret-file", secretFile)
+		}
+		_, err := s.AddAgent(host, flags...)
 		require.NoError(t, err)
 	}
 	s.renewContext()

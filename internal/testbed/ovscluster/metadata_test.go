@@ -27,6 +27,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // metadataAddress replaces the default one in all tests with packets, so that none can reach the service of the machine that runs them.
@@ -307,4 +308,22 @@ func TestPortWithMetadataIsDownWithoutAProxy(t *testing.T) {
 	s.applyIntent(t, intenttest.Put(newMetadataNetwork("red", "red", nil)))
 	guest := s.addMachine(t, 0, "red", "10.0.1.10")
 	s.waitForCommand(t, exitCheckFailed, "the agent has no --metadata-url", "wait %s --timeout 1s", guest.port.Id)
+}
+
+// Each start replaces the proxy's veth device. The userspace datapath can drop tunnel packets whenever a device of the host comes or goes.
+func TestRestartOfAnAgentWithMetadataLosesNoPacket(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "packets were lost", func(t *testing.T) {
+		clustertest.RunInParallel(t)
+		s := newMetadataSite(t, describeInstance)
+		s.applyIntent(t, newTenant("red")...)
+		sender, receiver := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-1", "10.0.1.11", "red-open")
+		sender.waitForPing(t, receiver)
+		stop := sender.startStream(t, receiver)
+		for range 8 {
+			s.Agents[0].Kill()
+			require.NoError(t, s.Agents[0].Start())
+			time.Sleep(silenceDuration)
+		}
+		require.Zero(t, stop().lostCount, "packets were lost")
+	})
 }
