@@ -279,7 +279,10 @@ func (a *Arena[T]) allocate(count int) Table {
 	default:
 		if length := len(a.pages[a.lastPage]); a.usedLength+capacity > length {
 			a.lastPage += a.stride
-			a.pages = append(a.pages, make([][]Slot[T], max(0, a.lastPage+1-len(a.pages)))...)
+			// After ReserveConcurrentUse, other goroutines read a.pages.
+			if missingCount := a.lastPage + 1 - len(a.pages); missingCount > 0 {
+				a.pages = append(a.pages, make([][]Slot[T], missingCount)...)
+			}
 			a.pages[a.lastPage], a.usedLength = make([]Slot[T], min(2*length, 1<<pageBits)), 0
 		}
 		t.location = uint32(a.lastPage<<pageBits | a.usedLength)
