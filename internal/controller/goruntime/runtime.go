@@ -17,7 +17,7 @@ import (
 
 const (
 	// heapGoalBytes leaves room for stacks, the log store and socket buffers within 1 GiB.
-	heapGoalBytes = 720 << 20
+	heapGoalBytes = 680 << 20
 	// largeHeapBytes is the live heap of about three times the reference size.
 	largeHeapBytes = 1 << 30
 	// maxLargeHeapFactor bounds the ratio of such a heap to its live part.
