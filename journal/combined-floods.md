@@ -38,3 +38,5 @@ A tester, also a model, then showed that 300 ordinary clients on 2 cores were en
 **Cost.** The floods were served 5,600 to 8,000 times in 4 s, against 6,800 to 14,300. A client's urgent call waits with the other calls of its connection.
 
 **Tests.** `TestOnlyBusyConnectionsOfASaturatedProcessTakeTurns` and `TestPacedConnectionReachesAPingBeforeItsClientClosesIt`. `TestCombinedFloodsCauseNoElection` stays an intermittent expected failure.
+
+**Tried later, not kept.** A flooded controller told the detector that its own load explains its delays, as a transfer does. That ended the verdict `slow_link`, but 2 of 8 runs on 6 cores still had an election, against 2 of 6 without. In one the whole process stalled for 204 ms. In the other the followers heard nothing for 220 ms although the Raft loop ran, so the goroutines that write its messages were probably starved. The next thing to try is a Raft loop that writes overdue heartbeats itself.

@@ -32,6 +32,6 @@ Fewer threads save the scheduler's time, but a burst, a collection or a large de
 | Reading and decrypting | 25% | Go's poller needs a second read that finds nothing. |
 | The scheduler | 17% | One wake-up per packet. |
 | Verifying the delta | 16% | Cache misses. |
-| Saving the input | 14% | It must precede the write. A mapped file would save the system call, but count up to 4 MiB per agent as resident memory; it was not built. |
+| Saving the input | 14% | It must precede the write. A mapped window saves the system call: see [tail-latency.md](tail-latency.md). |
 | Writing the switch | 8% | |
 | The selector and its timer | 7% | |

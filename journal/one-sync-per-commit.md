@@ -47,3 +47,7 @@ Faster commits also exposed a race in `TestControllerOfAnotherFoundingIsIgnored`
 A tester, a model that wrote none of this code, read the write path and ran 130 seeded trials on real processes, with one or three voters. Each stopped and killed all controllers under four writers of 1 to 300 operations, damaged every disk, restarted them, in 70% of the trials without their runtime directories, and listed the intent. The damage was an inverted byte or a truncation near the end of Pebble's WAL, an inverted byte or 16 KiB of zeros at one of the ring's last four blocks, a truncated ring, a damaged marker, or two of these.
 
 No trial lost any of 760,000 acknowledged resources silently. 34 came back whole, including all 21 without damage or with only the WAL damaged, and 96 did not serve within 7 s. The trials dropped no unsynced writes and restored no old disk, and took minutes, not an hour.
+
+## The dropped write
+
+`TestDroppedLastWriteIsNoticedAfterAPowerCut` is the expected failure for a disk that drops the last confirmed write. A pointer to the record under the same sync would not help: a power cut can keep the pointer and tear the record, which would then count as a loss. A whole second copy would, at the price of a second device write for every commit, and only against a disk that drops one of the two. It was not built.

@@ -22,7 +22,7 @@ const (
 var terminator = binary.BigEndian.AppendUint32([]byte{byte(protocol.TypeBlocks)}, 2*mappedWindowSize)
 
 // mappedTail appends frames through a shared mapping of a file's end. Like a write, that survives a kill of the
-// process, but it needs no system call, whose cache misses were a seventh of a fleet's time. See journal/fleet-cost.md.
+// process, but it needs no system call, whose cache misses were a seventh of a fleet's time. See journal/tail-latency.md.
 type mappedTail struct {
 	// window is nil, or maps the file from windowOffset. free is the part of it that starts with the terminator.
 	window, free []byte
