@@ -175,7 +175,7 @@ func TestLastChangeOfAHeavyTenantIsSentAfterOneInterval(t *testing.T) {
 		start := time.Now()
 		f.publishChange(wideTenant)
 		time.Sleep(time.Second)
-		require.InDelta(t, egress.MaxTenantInterval, f.listDelays(0, start)[0], float64(10*time.Millisecond))
+		require.InDelta(t, egress.MaxTenantInterval, f.getCompletionTime(t, lastSessionIndex, start), float64(10*time.Millisecond))
 	})
 }
 
