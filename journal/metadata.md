@@ -27,7 +27,7 @@ Nova looks at `X-Metadata-Provider` before the instance's headers, so the proxy 
 
 ## What failed
 
-- **A killed agent's guest got "connection refused".** The kernel removes a namespace some milliseconds after its last process, and answers each SYN with a reset meanwhile. An nftables rule in that namespace now drops those resets. The guest's retransmission then reaches the next agent, after 1 s in the test.
+- **A killed agent's guest got "connection refused".** The kernel removes a namespace some milliseconds after its last process, and answers each SYN with a reset meanwhile. An nftables rule that dropped those resets still failed on a loaded machine, probably because the kernel removes a namespace's hooks before its devices. Now only the packets of the listener's sockets, which have a mark, have a usable route. The guest's retransmission then reaches the next agent, after 1 s in the test. Of 2,500 connection attempts in the 50 ms after 25 kills, the rule let 12 be refused, and the mark none.
 - **The migration test lost one request for 30 s.** I suspected the flood. It was the test guest's own Linux bridge, which had learned the service's MAC on its former link.
 
 ## Limits

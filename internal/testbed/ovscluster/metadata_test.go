@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -263,9 +264,13 @@ func TestMetadataAcrossAMigrationAndAFlood(t *testing.T) {
 	migrating.MigrationTarget = "hv-1"
 	s.applyIntent(t, intenttest.Put(migrating))
 	s.requireCommand(t, 0, "", "wait %s", guest.port.Id)
+	openConnection, err := guest.dialTCP(metadataAddress, 80, deliveryTimeout)
+	require.NoError(t, err)
+	defer openConnection.Close()
 	requestMutex.Lock()
 	guest.switchHypervisor(t)
 	requestMutex.Unlock()
+	require.ErrorIs(t, exchangeData(openConnection, 1, deliveryTimeout), syscall.ECONNRESET, "the target's proxy resets a connection of the source's")
 	waitForRequests()
 	migrating.Hypervisor, migrating.MigrationTarget = "hv-1", ""
 	s.applyIntent(t, intenttest.Put(migrating))

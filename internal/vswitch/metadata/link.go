@@ -1,16 +1,16 @@
 package metadata
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"strings"
+	"syscall"
 	"unsafe"
 
-	"github.com/google/nftables"
-	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -27,6 +27,9 @@ const (
 	deviceMTU, proxyMTU = 9216, 1500
 	// nextHopIP only stands for entry.MetadataServiceMAC, so that the proxy sends no ARP.
 	nextHopIP = entry.MetadataProxyIP + 1
+	// Only the packets of the listener and its connections have listenerMark, and so the route in listenerTable. The namespace
+	// outlives a stopped agent for a moment. Its refusals then reach no guest, which retransmits its SYN to the next agent.
+	listenerMark, listenerTable = 1, 1
 )
 
 // Link is a veth pair to a network namespace that has nothing but Listener. It ends with the process.
@@ -62,33 +65,30 @@ func (l *Link) configureProxyDevice() error {
 		return err
 	}
 	index, nextHop := device.Attrs().Index, net.IP(nextHopIP.Addr().AsSlice())
+	rule, defaultPrefix := netlink.NewRule(), &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}
+	rule.Mark, rule.Table = listenerMark, listenerTable
 	if err := errors.Join(
-		dropRefusals(), disableChecksumOffload(proxyDevice), netlink.LinkSetMTU(device, proxyMTU), netlink.LinkSetUp(device),
+		disableChecksumOffload(proxyDevice), netlink.LinkSetMTU(device, proxyMTU), netlink.LinkSetUp(device),
 		netlink.AddrAdd(device, &netlink.Addr{IPNet: &net.IPNet{IP: entry.MetadataProxyIP.Addr().AsSlice(), Mask: net.CIDRMask(30, 32)}}),
 		netlink.NeighAdd(&netlink.Neigh{LinkIndex: index, State: netlink.NUD_PERMANENT, IP: nextHop, HardwareAddr: entry.MetadataServiceMAC.AsSlice()}),
-		netlink.RouteAdd(&netlink.Route{LinkIndex: index, Gw: nextHop}),
+		netlink.RuleAdd(rule), netlink.RouteAdd(&netlink.Route{LinkIndex: index, Gw: nextHop, Table: listenerTable}),
+		// This route only satisfies rp_filter, because the switch answers no ARP on this device.
+		netlink.RouteAdd(&netlink.Route{LinkIndex: index, Dst: defaultPrefix, Scope: netlink.SCOPE_LINK}),
 	); err != nil {
 		return err
 	}
-	l.Listener, err = net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(netip.AddrPortFrom(entry.MetadataProxyIP.Addr(), flow.MetadataTCPPort)))
+	config := net.ListenConfig{Control: setListenerMark}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp4", netip.AddrPortFrom(entry.MetadataProxyIP.Addr(), flow.MetadataTCPPort).String())
+	l.Listener, _ = listener.(*net.TCPListener)
 	return err
 }
 
-// dropRefusals drops the resets that answer a SYN, whose sequence number is 0. The namespace outlives the
-// listener of a stopped agent for a moment. A guest that gets no answer then tries again, and reaches the next agent.
-func dropRefusals() error {
-	const sequenceOffset, flagsOffset, resetAndAcknowledgment = 4, 13, 0x14
-	var batch nftables.Conn
-	table := batch.AddTable(&nftables.Table{Name: "holdfast", Family: nftables.TableFamilyIPv4})
-	chain := batch.AddChain(&nftables.Chain{Table: table, Name: "output", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityFilter})
-	batch.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
-		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: flagsOffset, Len: 1, DestRegister: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: []byte{resetAndAcknowledgment}},
-		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: sequenceOffset, Len: 4, DestRegister: 1},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: make([]byte, 4)},
-		&expr.Verdict{Kind: expr.VerdictDrop},
-	}})
-	return batch.Flush()
+func setListenerMark(_, _ string, socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MARK, listenerMark)
+	})
+	return errors.Join(controlErr, err)
 }
 
 // disableChecksumOffload also ends segmentation offload. The userspace datapath completes neither.
