@@ -28,10 +28,10 @@ Three hypervisors, their agents and three controllers shared 2 cores. The time r
 
 | Fault, with one gateway | Userspace datapath | Kernel datapath in QEMU |
 |---|---|---|
-| The holder is paused, without controllers | 544, 615 | 527 |
-| It dies, without controllers | 549, 573 | 624 |
-| It loses its underlay, without controllers | 548, 551 | 574 |
-| It loses its uplink | 486 | |
+| The holder is paused, without controllers | 544, 615 | 527, 608 |
+| It dies, without controllers | 549, 573 | 624, 584 |
+| It loses its underlay, without controllers | 548, 551 | 574, 589 |
+| It loses its uplink | 486 | 187 |
 
 | 2,001 gateways on two candidates, 62,679 flows, userspace datapath | Time in s |
 |---|---|
@@ -50,6 +50,7 @@ During the large transaction, a stream through the existing gateway lost 11, 61,
 |---|---|
 | Review | A gateway's packets named no owner, so its guests inherited the connections that other ports had opened to a floating IP with that address. |
 | The differential test | The fix for that named the owner to every destination, so the physical router saw only the second source MAC. |
+| The differential test | Without source NAT, a default route took a packet for the gateway's own address to a guest. |
 | The simulation | New candidates never replaced an unreachable holder of an earlier list, because it still answered their ARP probes. A later list now suffices, if other hypervisors answer. |
 | The simulation, in 18 of 2,000 seeds | A candidate never asked a holder whose agent had been silent. That agent sends nothing by itself once it is no candidate, and its switch still returns the probes. |
 | The kernel datapath | It leaves the rewrite of an ICMP type to `ovs-vswitchd`, where a later conntrack action has no effect. A gateway's echo reply now recirculates first. |

@@ -124,6 +124,10 @@ var localGatewayFeature = feature{
 		shapeGatewayRoutedInbound: func(router, _, _ uint64) Rule {
 			return Rule{TableGatewayInbound, priorityNormal, []Match{matchIPv4, matchEntered, matchRouter(router)}, checkOutsideSource}
 		},
+		// A default route would lead the gateway's own address to a guest.
+		shapeGatewayOwnAddress: func(router, ip, _ uint64) Rule {
+			return Rule{TableGatewayInbound, priorityNormal + 1, []Match{matchIPv4, matchEntered, matchRouter(router), matchExact(FieldDestinationIP, ip)}, nil}
+		},
 		// The value has the slot above the router, and a flag above both if the switch answers.
 		shapeGatewayARP: func(address, _, value uint64) Rule {
 			network, ip := unpackWords(address)
@@ -165,7 +169,9 @@ func compileLocalGateway(record entry.Record) flowList {
 	gateway := record.LocalGateway()
 	slot, router, ip, address := uint64(gateway.Slot), uint64(gateway.Router), uint64(gateway.IP), packWords(gateway.Network, uint32(gateway.IP))
 	outbound, inbound := newFlow(shapeGatewayOutbound, router, 0, slot<<32|ip), newFlow(shapeGatewayInbound, router, ip, 0)
+	var ownAddress Flow
 	if gateway.IsSNATDisabled {
+		ownAddress = newFlow(shapeGatewayOwnAddress, router, ip, 0)
 		outbound, inbound = newFlow(shapeGatewayRoutedOutbound, router, uint64(gateway.Network), slot<<32|ip), newFlow(shapeGatewayRoutedInbound, router, 0, 0)
 	}
 	arpValue := slot<<32 | router
@@ -176,5 +182,6 @@ func compileLocalGateway(record entry.Record) flowList {
 		outbound, inbound, newFlow(shapeGatewayTunnel, router, address, 0), newFlow(shapeGatewayZone, slot, router, address),
 		newFlow(shapeGatewayInput, address, 0, router), newFlow(shapeGatewayEntry, router, 0, slot), newFlow(shapeGatewayEcho, router, ip, 0),
 		newFlow(shapeGatewayARP, address, 0, arpValue), newFlow(shapeGatewayConflict, address, 0, slot), newFlow(shapePortAgent, slot, 0, 0),
+		ownAddress,
 	}
 }

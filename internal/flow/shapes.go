@@ -115,6 +115,7 @@ const (
 	shapeGatewayEcho
 	shapeGatewayInbound
 	shapeGatewayRoutedInbound
+	shapeGatewayOwnAddress
 	shapeGatewayARP
 	shapeGatewayConflict
 	shapeVirtualFloatingIP
