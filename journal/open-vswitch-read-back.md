@@ -34,3 +34,33 @@ A failure at commit (a full table) comes as two errors, and the useful one has t
 - With `--enable-dummy=override`, a Geneve port is a plain dummy port and `ofproto/trace` shows no tunnel header. The fixture uses `--enable-dummy=system`.
 - `ofproto/trace` has no connection table, so the comparison passes the original tuple in, with state `est`. Real packets cover `new` and the commit.
 - Changing a bridge's `protocols` keeps its flows but closes its management connections.
+
+## A read-back between writes
+
+With 300,000 flows, a change waited about 2 s behind the read-back after an agent's restart or a foreign flow. The writer held its lock for the encoding of the desired table and for all 16 dumps.
+
+The comparison now runs in a goroutine, and takes the connection for one shard at a time. Each bundle records the flows that it has written since the start. Those are right whatever the dump shows, so the repair leaves them out.
+
+A restarted agent has no digest of the table, and may have held deltas when it was killed. Three ways to write before the read-back:
+
+| Option | Result |
+|---|---|
+| Apply new deltas to whatever is installed | The table would lack the held ones, and be exact at no version. |
+| Read only the shards that a batch touches | A held batch touches all 16. |
+| **Replay the retained input from the switch's version** | Chosen. The later frames are the first batch. |
+
+That needs the table to be what the state file says. The file now has a hash of the bindings, and a flag that is set during a commit, which costs a second write of it for each bundle. The count of flows must also equal the compiled one. Any doubt, a missing flow, or a table below 10,000 entries leads to the blocking read-back. A foreign modification while the agent was down is repaired after the first changes, instead of before them.
+
+Milliseconds from the process's start, one run each on a loaded machine:
+
+| Step | First version | Now |
+|---|---|---|
+| Connections to both daemons | 24 | 19 |
+| Counting the flows | 87 | 1 |
+| Examining the host | 38 | 35 |
+| Loading the input | 41 | 35 |
+| Compiling it, and the first batch | 43 | 48 |
+| Session, and saving the input again | 35 | 44 |
+| All | 268 | 182 |
+
+An aggregate request visits every flow, on the thread that forwards. The tables' statistics have the same count without that. The worst change during the read-back waited 95 ms, which is one shard. A listing still holds the connection throughout, because it must show one version.
