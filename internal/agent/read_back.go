@@ -12,9 +12,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
-// minBackgroundEntryCount is the size of an input from which its table is read back between other writes. A smaller one takes less than 100 ms.
-const minBackgroundEntryCount = 10000
-
 // backgroundReader holds the read-back of a large table. Its fields belong to the writer.
 type backgroundReader struct {
 	target vswitch.BackgroundReader
@@ -35,7 +32,7 @@ func newBackgroundReader(target vswitch.Switch) backgroundReader {
 }
 
 func (t *table) isReadInBackground() bool {
-	return t.reader.target != nil && t.input.GetSummary().Count >= minBackgroundEntryCount
+	return t.reader.target != nil && t.input.GetSummary().Count >= vswitch.MinBackgroundCount
 }
 
 // resumption collects the changes of the retained input that follow the switch's version.

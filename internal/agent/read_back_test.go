@@ -70,7 +70,7 @@ func newLargeTable(t *testing.T, directory string) (*table, *slowReadingSwitch, 
 	source := &frameSource{records: map[uint64]entry.Record{}}
 	var encoder entry.Encoder
 	var entries []entry.Entry
-	for index := range entry.MAC(minBackgroundEntryCount) {
+	for index := range entry.MAC(vswitch.MinBackgroundCount) {
 		put := entry.MACLocation{MAC: 4<<40 + index, TunnelIP: 1}.Encode()
 		entries, source.records[put.Key] = append(entries, put), entry.Record{Partition: entry.NewPartitionID(entry.PartitionNetwork, 2), Entry: put}
 	}

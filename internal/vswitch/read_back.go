@@ -2,6 +2,9 @@ package vswitch
 
 import "github.com/nalora-cloud/holdfast/internal/flow"
 
+// MinBackgroundCount is the number of entries or flows from which a table is read back between other writes. A smaller one takes less than 100 ms.
+const MinBackgroundCount = 10000
+
 // BackgroundReader is a Switch that can read its table back while Apply continues.
 type BackgroundReader interface {
 	// CanResume reports, without I/O, whether an earlier agent has left the table complete at the fence of GetState and with bindings.

@@ -23,7 +23,7 @@ func (s *Switch) measureRevalidation(ctx context.Context) {
 			cost := estimator.AddPoll(status, s.GetState().Writes)
 			s.revalidationCost.Store(int64(cost))
 			if database := s.database.Load(); s.isOwned.Load() && !database.isClosed.Load() && database.getRoot() != nil {
-				changes := guard.planSetting(time.Now(), database.getRoot(), cost/time.Duration(max(1, status.ThreadCount)))
+				changes := guard.planSetting(time.Now(), database.getRoot(), status.GetDuration(cost))
 				_ = s.applyChanges(database, changes) // followDatabase reports an outage, and the next poll repeats it.
 			}
 		}

@@ -206,7 +206,10 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 			return nil, errors.Join(fmt.Errorf("open bridge %s: %w", config.Bridge, err), s.Close())
 		}
 	}
-	s.maintainHost(false)
+	// For a large table, the worker examines the host while the agent loads its input. The first write waits for that.
+	if s.GetState().FlowCount < vswitch.MinBackgroundCount || !s.CanResume(s.GetBindings()) {
+		s.maintainHost(false)
+	}
 	s.workers.Go(func() { s.maintainContinuously(lifetime) })
 	s.workers.Go(func() { s.limitConnections(lifetime) })
 	s.workers.Go(func() { s.flushContinuously(lifetime) })

@@ -8,8 +8,8 @@ import (
 // An urgent change is written at once while its account and the switch have credit. The shares are
 // parts of one core, and the bursts are CPU time. One account cannot use up the switch's credit.
 const (
-	accountShare, accountBurst = 0.5, 5 * time.Second
-	switchShare, switchBurst   = 0.6, 6 * time.Second
+	accountShare, accountBurst = 0.4, 8 * time.Second
+	switchShare, switchBurst   = 0.5, 10 * time.Second
 	// An account whose changes come faster than revalidations can follow gains nothing from its burst. It
 	// loses its credit after maxChangeBurst changes that are less than minChangeInterval apart.
 	minChangeInterval, maxChangeBurst = 125 * time.Millisecond, 6

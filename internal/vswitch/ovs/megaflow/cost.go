@@ -26,8 +26,8 @@ const (
 // Status is the output of `ovs-appctl upcall/show`, for all datapaths together.
 type Status struct {
 	megaflowCount int
-	// ThreadCount is that of the datapath with the most revalidators.
-	ThreadCount int
+	// threadCount is that of the datapath with the most revalidators.
+	threadCount int
 	// roundCost is the duration of the last round times its threads. That round has only collected statistics unless a table had changed.
 	roundCost time.Duration
 }
@@ -41,10 +41,18 @@ func ParseStatus(output string) (status Status) {
 		milliseconds, _ := strconv.Atoi(match[2])
 		threadCount := strings.Count(match[3], "\n")
 		status.megaflowCount += megaflowCount
-		status.ThreadCount = max(status.ThreadCount, threadCount)
+		status.threadCount = max(status.threadCount, threadCount)
 		status.roundCost += time.Duration(milliseconds*threadCount) * time.Millisecond
 	}
 	return status
+}
+
+// GetDuration returns how long a revalidation of cost takes, or the last round if that has taken longer, as on a busy host.
+func (s Status) GetDuration(cost time.Duration) time.Duration {
+	if cost == 0 {
+		return 0
+	}
+	return max(cost, s.roundCost) / time.Duration(max(1, s.threadCount))
 }
 
 // CostEstimator averages the cost of one megaflow over the windows in which the agent has written.

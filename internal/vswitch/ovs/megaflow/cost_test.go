@@ -25,7 +25,10 @@ netdev@ovs-netdev:
 
   6: (keys 7)
 `
-	require.Equal(t, Status{megaflowCount: 13007, ThreadCount: 2, roundCost: 201 * time.Millisecond}, ParseStatus(output))
+	require.Equal(t, Status{megaflowCount: 13007, threadCount: 2, roundCost: 201 * time.Millisecond}, ParseStatus(output))
+	for cost, expected := range map[time.Duration]time.Duration{0: 0, time.Millisecond: 201 * time.Millisecond / 2, time.Second: time.Second / 2} {
+		require.Equal(t, expected, ParseStatus(output).GetDuration(cost))
+	}
 }
 
 func TestCostFollowsTheRoundsAfterWrites(t *testing.T) {
