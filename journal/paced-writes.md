@@ -24,7 +24,7 @@ I rejected `revalidator/pause` from its source. It would let every bundle throug
 
 - **The miss flows are outside the pipeline.** A small cache gets none, and `trace`, the checker and the in-memory switch need not know them. They join a bundle that is due anyway, so a restart or a failover writes nothing.
 - **The meter is a property of the controller action.** A meter instruction would drop the packet for the calling flow too.
-- **A packet is replayed from its stage,** with its registers. A hash of the frame ends the loop of one that misses again. For 4 s after a slot has lost its port, none of its packets is replayed.
+- **A packet is replayed from its stage,** with its registers. One that was dropped before the agent had its flow is not: I first allowed 250 ms for that, and the differential test saw denied packets arrive. A hash of the frame ends the loop of one that misses again. For 4 s after a slot has lost its port, none of its packets is replayed.
 - **A member's flow has no counter,** because it is a clause of a conjunction. The neighbor flow of its address stands for it. A deleted port needs no check at all: its own switch drops its packets. That leaves about a third of the changes with one.
 - **A check is a scan.** In a table of 30,000 neighbors it takes 0.16 ms by cookie and 1.2 ms by address (`BenchmarkCountPackets`). I first charged each check its wall time. That was mostly the wait for the thread that forwards, the budget ran out, and a deleted rule took 563 ms. The checks of one tick now share a round trip, and are charged by the table's size.
 - **Credit has two buckets for each tenant.** With one of CPU time, a burst large enough for a series of real changes let 20 migrations a second run at two cores for seconds. The second counts changes, and ends that after six. A first burst of 5 core-seconds was used up by 40 changes in 9 s, and the last ones took 750 ms. It is now 8, at a lower rate.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,9 @@ type pacer struct {
 	deferredVersion atomic.Uint64
 	// hasEarlierMaster means that the master ignores Probe.deferred_version. It would take held writes for an overload.
 	hasEarlierMaster atomic.Bool
+
+	// arrivalTime is that of the oldest change that no examinePending or write has taken, or zero. table.mutex guards it.
+	arrivalTime time.Time
 
 	// table.writeLock guards these fields.
 	scheduler *pacing.Scheduler
@@ -58,6 +62,21 @@ func (p *pacer) setMasterVersion(protocolVersion uint32) {
 		p.hasEarlierMaster.Store(protocolVersion < protocol.Version4)
 		p.deferredVersion.Store(0)
 	}
+}
+
+// recordArrival requires table.mutex.
+func (p *pacer) recordArrival() {
+	if p != nil && p.arrivalTime.IsZero() {
+		p.arrivalTime = time.Now()
+	}
+}
+
+// takeArrivalTime requires table.mutex.
+func (p *pacer) takeArrivalTime() (arrival time.Time) {
+	if p != nil {
+		arrival, p.arrivalTime = p.arrivalTime, time.Time{}
+	}
+	return arrival
 }
 
 // getDeferredVersion returns 0 unless a write beyond switchVersion is held.
@@ -169,6 +188,7 @@ func (t *table) examinePending() {
 	t.mutex.Lock()
 	t.updateLocalPorts(t.pending)
 	p.examinedVersion = t.input.GetFence().Version
+	arrival := cmp.Or(p.takeArrivalTime(), time.Now())
 	if t.pending != nil && !p.scheduler.IsLarge() {
 		if removed, added := t.pending.backlog.GetDifference(); len(removed)+len(added) > pacing.MaxExaminedCount {
 			p.scheduler.SetLargePending()
@@ -179,7 +199,7 @@ func (t *table) examinePending() {
 	}
 	t.mutex.Unlock()
 	if !p.scheduler.IsLarge() {
-		p.scheduler.SetPending(time.Now(), &p.batch, p.previous)
+		p.scheduler.SetPending(arrival, &p.batch, p.previous)
 	}
 }
 

@@ -279,6 +279,7 @@ func (t *table) scheduleWrite(change *reconcile.Change) (isInline bool) {
 // commit adds a verified change of the input to the next write.
 func (t *table) commit(change *reconcile.Change) {
 	phasetrace.RecordSwitch(phasetrace.Received, t.input.GetFence().Hypervisor, t.input.GetFence().Version)
+	t.pacer.recordArrival()
 	if !change.IsSnapshot {
 		t.retained.addDeltaEnd(change.BaseVersion, t.input)
 	}

@@ -63,6 +63,7 @@ func (t *table) takeWrite() *write {
 	if next != nil {
 		next.batch.Fence, next.wasPending = t.input.GetFence(), true
 		t.updateLocalPorts(next)
+		t.pacer.takeArrivalTime()
 		// The Probe that reports this version must also report the problems that it causes.
 		if next.affectsRequirements && t.host != nil {
 			t.host.SetRequirements(collectRequirements(t.input.Select(hasRequirements)))

@@ -131,9 +131,6 @@ func (r *run) checkRound() {
 
 // changeWorld applies next under traffic. withFault must call its argument, which makes the change.
 func (r *run) changeWorld(name string, next world, withFault func(change func() error) error) {
-	// An agent with a large megaflow cache replays a packet that was dropped this long before a change admits it.
-	const maxReplayAge = time.Second
-	time.Sleep(maxReplayAge)
 	previous := r.worlds[0]
 	r.changeLog = append(r.changeLog, name+":"+next.describeChange(previous))
 	r.phase = "during " + name

@@ -13,14 +13,15 @@ type change struct {
 	put, previous flow.Flow
 	// rule is the expansion of previous, or else of put.
 	rule       flow.Rule
+	arrival    time.Time
 	generation uint64
 	isUrgent   bool
 	// usage is nil unless the change becomes urgent when a flow's counter shows a packet.
 	usage *usageCheck
 }
 
-func newChange(put, previous flow.Flow) *change {
-	created := &change{put: put, previous: previous}
+func newChange(arrival time.Time, put, previous flow.Flow) *change {
+	created := &change{put: put, previous: previous, arrival: arrival}
 	if created.isAddition() {
 		created.rule = put.Expand()
 	} else {
@@ -47,7 +48,7 @@ func findMissTable(table flow.Table) (missTable flow.Table, found bool) {
 }
 
 // classifyChanges decides what makes each of fresh urgent.
-func (s *Scheduler) classifyChanges(now time.Time, fresh []*change) {
+func (s *Scheduler) classifyChanges(fresh []*change) {
 	var vacated map[flow.PortAddress]bool
 	for _, current := range fresh {
 		_, mayWait := findMissTable(current.rule.Table)
@@ -57,7 +58,7 @@ func (s *Scheduler) classifyChanges(now time.Time, fresh []*change) {
 		case !mayWait:
 			s.markUrgent(current)
 		case current.isAddition():
-			if s.takeRecentMisses(now, current.rule) || !s.cache.IsReportingMisses() {
+			if s.takeRecentMisses(current) || !s.cache.IsReportingMisses() {
 				s.markUrgent(current)
 			}
 		case isClause && clause == 1 && hasAddress:

@@ -15,8 +15,8 @@ const (
 	recentMissCount, recentMissAge = 64, time.Second
 	// maxHeldMissCount bounds the packets that wait for one write.
 	maxHeldMissCount = 128
-	// replayMargin is how long before the arrival of its flow a replayed packet may have been dropped. Until its revalidation,
-	// the cache still drops the packets of a written flow. Those are replayed for the cost of a revalidation plus replayMargin.
+	// Until its revalidation, the cache still drops the packets of a written flow. They are
+	// replayed for the cost of a revalidation plus replayMargin.
 	replayMargin = 250 * time.Millisecond
 	// slotQuarantine is the time after a slot has lost its port during which the cache may still report that port's packets.
 	slotQuarantine = 2 * MaxDelay
@@ -58,12 +58,17 @@ func (s *Scheduler) isLacking(miss *vswitch.Miss, rule flow.Rule) bool {
 	return true
 }
 
-// takeRecentMisses reports whether a recent packet has lacked rule, and holds the latest of those for a replay.
-func (s *Scheduler) takeRecentMisses(now time.Time, rule flow.Rule) (found bool) {
+// isReplayable reports whether miss lacks addition. A packet that was dropped before the agent had
+// that flow is not replayed, because the intent may not have admitted it.
+func (s *Scheduler) isReplayable(miss *vswitch.Miss, addition *change) bool {
+	return !miss.Time.Before(addition.arrival) && s.isLacking(miss, addition.rule)
+}
+
+// takeRecentMisses reports whether a recent packet has lacked addition, and holds those that are replayable.
+func (s *Scheduler) takeRecentMisses(addition *change) (found bool) {
 	s.misses.recent = slices.DeleteFunc(s.misses.recent, func(miss *vswitch.Miss) bool {
-		age := now.Sub(miss.Time)
-		isLacking := age < recentMissAge && s.isLacking(miss, rule)
-		if isLacking && age < replayMargin {
+		isLacking := addition.arrival.Sub(miss.Time) < recentMissAge && s.isLacking(miss, addition.rule)
+		if s.isReplayable(miss, addition) {
 			s.misses.hold(miss)
 		}
 		found = found || isLacking
@@ -84,13 +89,13 @@ func (s *Scheduler) AddMiss(miss *vswitch.Miss) (isReplayDue bool) {
 	for _, current := range s.changes {
 		if current.isAddition() && s.isLacking(miss, current.rule) {
 			s.markUrgent(current)
-			isHeld = true
+			isHeld = isHeld || s.isReplayable(miss, current)
 		}
 	}
 	switch {
 	case isHeld:
 		m.hold(miss)
-	case miss.Time.Before(m.writtenExpiry) && slices.ContainsFunc(m.written, func(written *change) bool { return s.isLacking(miss, written.rule) }):
+	case miss.Time.Before(m.writtenExpiry) && slices.ContainsFunc(m.written, func(written *change) bool { return s.isReplayable(miss, written) }):
 		return s.claimReplay(miss)
 	default:
 		m.recent = append(m.recent[max(0, len(m.recent)+1-recentMissCount):], miss)

@@ -51,7 +51,8 @@ func New(cache vswitch.Cache) *Scheduler {
 }
 
 // SetPending replaces the pending write by batch. previous has the flows that batch deletes or replaces, and may have others.
-func (s *Scheduler) SetPending(now time.Time, batch *vswitch.Batch, previous []flow.Flow) {
+// arrival is when the agent received the first of the changes since the last call.
+func (s *Scheduler) SetPending(arrival time.Time, batch *vswitch.Batch, previous []flow.Flow) {
 	s.generation++
 	previousByKey := make(map[flow.Key]flow.Flow, len(previous))
 	for _, replaced := range previous {
@@ -61,7 +62,7 @@ func (s *Scheduler) SetPending(now time.Time, batch *vswitch.Batch, previous []f
 	visit := func(key flow.Key, put flow.Flow) {
 		current := s.changes[key]
 		if current == nil || current.put != put {
-			current = newChange(put, previousByKey[key])
+			current = newChange(arrival, put, previousByKey[key])
 			s.changes[key], fresh = current, append(fresh, current)
 		}
 		current.generation = s.generation
@@ -80,7 +81,7 @@ func (s *Scheduler) SetPending(now time.Time, batch *vswitch.Batch, previous []f
 			delete(s.changes, key)
 		}
 	}
-	s.classifyChanges(now, fresh)
+	s.classifyChanges(fresh)
 }
 
 // SetLargePending replaces SetPending for a write of more than MaxExaminedCount entries.

@@ -262,8 +262,8 @@ func TestPacketThatLacksAPendingFlowGetsIt(t *testing.T) {
 	}
 }
 
-func TestPacketBeforeItsFlowMakesThatUrgent(t *testing.T) {
-	for age, expected := range map[time.Duration][2]bool{10 * time.Millisecond: {true, true}, 500 * time.Millisecond: {true, false}, time.Second: {}} {
+func TestPacketBeforeItsFlowMakesThatUrgentAndStaysDropped(t *testing.T) {
+	for age, expected := range map[time.Duration][2]bool{0: {true, true}, time.Millisecond: {true, false}, 500 * time.Millisecond: {true, false}, time.Second: {}} {
 		f := newFixture()
 		f.addMiss(newDeniedPacket(1, 5, 53))
 		f.advance(age)
