@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -12,9 +10,6 @@ import (
 // what the master has not sent in time. See journal/two-sources.md.
 
 const (
-	// stayDuration is the mean time for which an agent with a backup stays with a master that is stalled. With the
-	// failure timeout it outlasts a stall of 150 ms. Port status, queries and very large deltas are delayed that long.
-	stayDuration = 200 * time.Millisecond
 	// failoverDuration is the mean time for which an agent spares the controllers new work after it has lost one.
 	failoverDuration = 200 * time.Millisecond
 )
@@ -68,14 +63,4 @@ func (s *selector) reportSwitch(c *contact) {
 func (s *selector) isBackup(c *contact) bool {
 	return c.status.BackupEpoch != 0 && c.status.BackupEpoch == s.master.epoch && !c.status.Leaving &&
 		!protocol.IsLagging(c.status.GetStaleness()) && !s.master.lastStatus.IsFailing(c.peerName)
-}
-
-// isStaying reports whether the agent waits for the end of the master's stall. verdict is the latest Status that reports it.
-func (s *selector) isStaying(verdict *protocol.Status) bool {
-	m := &s.master
-	if !verdict.IsStalled(m.peerName) || !slices.ContainsFunc(s.contacts, func(c *contact) bool { return s.isBackup(c) && !verdict.IsFailing(c.peerName) }) {
-		return false
-	}
-	m.stayDeadline = cmp.Or(m.stayDeadline, s.now+s.addJitter(stayDuration))
-	return !s.isDue(m.stayDeadline)
 }

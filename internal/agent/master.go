@@ -53,8 +53,7 @@ type master struct {
 	// queryCount counts the queries whose reply has not been sent.
 	queryCount int
 	epoch      uint64
-	// stayDeadline is when the agent follows the present verdict although it has a backup, or 0.
-	stayDeadline instant
+	stay
 }
 
 func (m *master) isSwept() bool { return m.sweepTime != 0 }
@@ -189,8 +188,13 @@ func (s *selector) findFailure() *leaveReason {
 	return nil
 }
 
-// hasVerdict reports whether the master or a standby reports a verdict against the master that the agent may follow.
+// hasVerdict reports whether the agent may follow a verdict against the master.
 func (s *selector) hasVerdict() bool {
+	return !s.master.isStaying && s.findVerdict() != nil && s.isDue(s.nextVerdict)
+}
+
+// findVerdict returns the latest Status of the master or a standby that reports a verdict against the master, or nil.
+func (s *selector) findVerdict() *protocol.Status {
 	m := &s.master
 	var reporter *contact
 	if m.status.IsFailing(m.peerName) {
@@ -202,10 +206,9 @@ func (s *selector) hasVerdict() bool {
 		}
 	}
 	if reporter == nil || s.config.Tuning.MasterTimeout != 0 {
-		m.stayDeadline = 0
-		return false
+		return nil
 	}
-	return !s.isStaying(&reporter.status) && s.isDue(s.nextVerdict)
+	return &reporter.status
 }
 
 func (s *selector) isMasterCutOff() bool {

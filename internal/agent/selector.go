@@ -163,7 +163,12 @@ func (s *selector) scheduleWakeUp(deadline instant) {
 
 // addJitter returns 0.75 to 1.25 times mean.
 func (s *selector) addJitter(mean time.Duration) time.Duration {
-	return mean*3/4 + time.Duration(s.random.Uint64()%uint64(mean/2+1))
+	return mean*3/4 + s.drawDuration(mean/2)
+}
+
+// drawDuration returns 0 to limit.
+func (s *selector) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Uint64() % uint64(limit+1))
 }
 
 func (s *selector) getOutageAge() time.Duration { return s.now - cmp.Or(s.outageStart, s.now) }
@@ -231,6 +236,7 @@ func (s *selector) decide() time.Duration {
 			s.close(c, errNoAnswer, 0)
 		}
 	}
+	s.updateStay()
 	fault := s.findFault()
 	for s.changeMaster(fault) {
 		fault = s.findFault()
@@ -240,7 +246,7 @@ func (s *selector) decide() time.Duration {
 	} else {
 		s.search(fault)
 	}
-	if s.master.contact != nil {
+	if s.master.contact != nil && s.master.disconnection == nil {
 		s.probeMaster()
 	}
 	return s.wakeTime - s.now

@@ -97,8 +97,7 @@ func (s *selector) maintainStandby() {
 
 // delaySecondStandby follows the loss of a master or a standby.
 func (s *selector) delaySecondStandby() {
-	spread := min(time.Duration(s.hypervisorCount)*secondDialSpread, maxSecondDialSpread)
-	s.nextSecondDial = s.now + time.Duration(s.random.Uint64()%uint64(spread+1))
+	s.nextSecondDial = s.now + s.drawDuration(min(time.Duration(s.hypervisorCount)*secondDialSpread, maxSecondDialSpread))
 }
 
 func (s *selector) dialBetterStandby() {

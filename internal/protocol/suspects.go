@@ -12,7 +12,10 @@ func (s *Status) IsFailing(name string) bool {
 	return slices.ContainsFunc(s.GetSuspects(), func(suspect *Suspect) bool { return suspect.Name == name && !suspect.IsRecovering })
 }
 
-// IsStalled reports whether the backups send in place of the suspect called name.
-func (s *Status) IsStalled(name string) bool {
-	return slices.ContainsFunc(s.GetSuspects(), func(suspect *Suspect) bool { return suspect.Name == name && suspect.IsStalled })
+// FindSuspect returns the verdict on the controller called name, or nil.
+func (s *Status) FindSuspect(name string) *Suspect {
+	if index := slices.IndexFunc(s.GetSuspects(), func(suspect *Suspect) bool { return suspect.Name == name }); index >= 0 {
+		return s.Suspects[index]
+	}
+	return nil
 }

@@ -103,6 +103,7 @@ type Server struct {
 	leaveLimiter     *rate.Limiter
 	receiptLimiter   *rate.Limiter
 	handshakeLimiter *rate.Limiter
+	datagramLimiter  *rate.Limiter
 	// isLinkOverloaded is that of egress.PacketLimiter.GetRecentOverload, at the last scan.
 	isLinkOverloaded atomic.Bool
 	acquireSignal    chan struct{}
@@ -158,6 +159,7 @@ func NewServer(config Config) *Server {
 		leaveLimiter:     rate.NewLimiter(handoverRate, handoverRate/50),
 		receiptLimiter:   rate.NewLimiter(receiptRate, receiptBurst),
 		handshakeLimiter: rate.NewLimiter(getPeakHandshakeRate(), handshakeBurst),
+		datagramLimiter:  rate.NewLimiter(datagramStartRate, 4),
 		processID:        rand.Uint64() | 1,
 		switchWrites:     writeCounter{reports: map[string][]*protocol.WriteReport{}},
 		acquireSignal:    make(chan struct{}, 1),

@@ -11,8 +11,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
-// datagramStartDelay keeps the setup of the datagram paths out of a failover, which is short of CPU time.
-const datagramStartDelay = 25 * time.Millisecond
+// The setup of a datagram path takes as much CPU time as ten deltas. After a short snapshot, it waits for
+// datagramStartDelay or twice that, and a controller starts datagramStartRate per second, so that no failover includes it.
+const datagramStartDelay, datagramStartRate = 25 * time.Millisecond, 400
 
 // transferContent is a snapshot or a large delta: the frames first, the blocks in chunks, and the frames last.
 type transferContent struct {
@@ -50,7 +51,7 @@ func (r *round) startSnapshot(c *connection) {
 	}
 	srv.traffic.addMessage(causeSnapshot, len(r.frames)-start)
 	c.transferring, c.hasPendingStatus = false, c.hasPendingStatus || c.hasReportedTransfer
-	time.AfterFunc(datagramStartDelay+rand.N(datagramStartDelay), func() { srv.startDatagrams(c) })
+	time.AfterFunc(datagramStartDelay+rand.N(datagramStartDelay)+srv.datagramLimiter.Reserve().Delay(), func() { srv.startDatagrams(c) })
 }
 
 // takeSnapshot returns the view at the current version, which is at least c's
