@@ -6,11 +6,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
@@ -87,11 +85,6 @@ func (l *link) run() {
 	err := l.connect()
 	for err == nil {
 		err = l.readFrames()
-	}
-	// A backup's deltas would wait behind a part of the master's.
-	if (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) && l.session.Load() != nil && !l.agent.table.hasStage() {
-		l.update(func(s *selector) { s.recordDisconnection(l.contact, err) })
-		<-l.ctx.Done()
 	}
 	l.cancel(err)
 	l.update(func(s *selector) { s.close(l.contact, context.Cause(l.ctx), 0) })

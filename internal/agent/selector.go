@@ -246,7 +246,7 @@ func (s *selector) decide() time.Duration {
 	} else {
 		s.search(fault)
 	}
-	if s.master.contact != nil && s.master.disconnection == nil {
+	if s.master.contact != nil {
 		s.probeMaster()
 	}
 	return s.wakeTime - s.now

@@ -90,12 +90,6 @@ func (t *table) applyBackupDelta(delta *protocol.BackupDelta, scheduleWrite func
 	return !errors.Is(err, reconcile.ErrNotYet)
 }
 
-func (t *table) hasStage() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.input.HasStage()
-}
-
 // requestContinuation reports whether hello can do without the list of partitions. The caller holds mutex.
 func (t *table) requestContinuation(hello *protocol.Hello) bool {
 	if t.preview == nil && !t.input.HasStage() && hello.AcceptsPatches {

@@ -24,8 +24,9 @@ func (c *controller) followSuspects(ctx context.Context) {
 		suspects, changed := c.node.GetSuspects()
 		var exported []*protocol.Suspect
 		for _, suspect := range suspects {
-			isStalled := suspect.Cause == health.CauseSilent || suspect.Cause == health.CauseStarved
-			exported = append(exported, &protocol.Suspect{Name: suspect.Name, IsRecovering: suspect.IsRecovering, IsStalled: isStalled, IsDisconnected: suspect.IsDisconnected})
+			// A controller that has closed its connections will not resume.
+			isStalled := suspect.Cause == health.CauseSilent && !suspect.IsDisconnected || suspect.Cause == health.CauseStarved
+			exported = append(exported, &protocol.Suspect{Name: suspect.Name, IsRecovering: suspect.IsRecovering, IsStalled: isStalled})
 		}
 		c.sessionServer.SetSuspects(exported, c.canDetectFailures())
 		if !wait.SleepUntilSignal(ctx, detectionCheckInterval, changed) {

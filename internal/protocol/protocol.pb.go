@@ -960,11 +960,9 @@ type Suspect struct {
 	// do not move to it, and do not leave it. If this is false, it is failing.
 	IsRecovering bool `protobuf:"varint,2,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// Version 4. The fault also stops the controller's progress reports, so its agents' backups send in its place.
-	IsStalled bool `protobuf:"varint,3,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
-	// Version 4. With is_stalled: the controller has closed its connections, so the stall will not end.
-	IsDisconnected bool `protobuf:"varint,4,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsStalled     bool `protobuf:"varint,3,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Suspect) Reset() {
@@ -1014,13 +1012,6 @@ func (x *Suspect) GetIsRecovering() bool {
 func (x *Suspect) GetIsStalled() bool {
 	if x != nil {
 		return x.IsStalled
-	}
-	return false
-}
-
-func (x *Suspect) GetIsDisconnected() bool {
-	if x != nil {
-		return x.IsDisconnected
 	}
 	return false
 }
@@ -2415,13 +2406,12 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\roffers_backup\x18+ \x01(\bR\foffersBackup\x12!\n" +
 	"\fbackup_epoch\x18, \x01(\x04R\vbackupEpoch\x12\x17\n" +
 	"\ais_idle\x182 \x01(\bR\x06isIdle\x12!\n" +
-	"\fis_congested\x183 \x01(\bR\visCongested\"\x8a\x01\n" +
+	"\fis_congested\x183 \x01(\bR\visCongested\"a\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x03 \x01(\bR\tisStalled\x12'\n" +
-	"\x0fis_disconnected\x18\x04 \x01(\bR\x0eisDisconnected\"\xf1\x05\n" +
+	"is_stalled\x18\x03 \x01(\bR\tisStalled\"\xf1\x05\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +

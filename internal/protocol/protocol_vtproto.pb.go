@@ -202,7 +202,6 @@ func (m *Suspect) CloneVT() *Suspect {
 	r.Name = m.Name
 	r.IsRecovering = m.IsRecovering
 	r.IsStalled = m.IsStalled
-	r.IsDisconnected = m.IsDisconnected
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -939,9 +938,6 @@ func (this *Suspect) EqualVT(that *Suspect) bool {
 		return false
 	}
 	if this.IsStalled != that.IsStalled {
-		return false
-	}
-	if this.IsDisconnected != that.IsDisconnected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2271,16 +2267,6 @@ func (m *Suspect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsDisconnected {
-		i--
-		if m.IsDisconnected {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.IsStalled {
 		i--
@@ -3747,9 +3733,6 @@ func (m *Suspect) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsStalled {
-		n += 2
-	}
-	if m.IsDisconnected {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5893,26 +5876,6 @@ func (m *Suspect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStalled = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsDisconnected", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsDisconnected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
