@@ -27,6 +27,8 @@ const (
 	maxBackupDeltaSize = 768 << 10
 	// largeBackupRate bounds the bytes per second of the large deltas. A large change to many views would cost each backup as much as the masters.
 	largeBackupRate, largeBackupBurst = 16 << 20, 4 << 20
+	// backupPacketRate is a fifth of what a controller sends at peak load. A wide change of one master fits the burst.
+	backupPacketRate, backupPacketBurst = 14_000, 256
 	// A write to a TLS connection takes 15 µs or more, so writeConcurrently gives each goroutine at least minWriteCount of them.
 	minWriteCount, maxWriteConcurrency = 32, 4
 )
@@ -50,6 +52,7 @@ type backupOutput struct {
 // sendBackupDeltas runs until ctx ends. It sleeps while no master is late.
 func (srv *Server) sendBackupDeltas(ctx context.Context) {
 	s := &backupSender{server: srv, largeBudget: rate.NewLimiter(largeBackupRate, largeBackupBurst)}
+	packetLimiter := rate.NewLimiter(backupPacketRate, backupPacketBurst)
 	for wait.SleepUntilSignal(ctx, time.Hour, srv.backups.deltaSignal) {
 		srv.mutex.LockWithPriority()
 		for _, b := range srv.backups.bindings {
@@ -59,9 +62,12 @@ func (srv *Server) sendBackupDeltas(ctx context.Context) {
 		}
 		srv.mutex.Unlock()
 		writeConcurrently(s.outputs, func(output backupOutput) {
-			output.connection.write(s.frames[output.start:output.end])
+			// A duplicate gets no tail loss probe, which would double its packets.
+			output.connection.stream.WriteReliably(s.frames[output.start:output.end])
 			phasetrace.RecordSwitch(phasetrace.Sent, output.connection.hypervisor, 0)
 		})
+		// The changes of this pause share packets.
+		wait.SleepUntilSignal(ctx, packetLimiter.ReserveN(time.Now(), min(len(s.outputs), backupPacketBurst)).Delay(), nil)
 		clear(s.outputs)
 		s.frames, s.outputs = s.frames[:0], s.outputs[:0]
 	}

@@ -17,8 +17,8 @@ const (
 	progressInterval = 2 * time.Millisecond
 	// reportIntervalPerController limits a controller to 5,000 reports a second, in and out.
 	reportIntervalPerController = 200 * time.Microsecond
-	// A controller whose link is slower than its peak rate by maxBackupSlowdown sends for no other.
-	maxBackupSlowdown = 4
+	// A controller whose link is slower than its peak rate by maxBackupSlowdown sends for no other, until congestionHoldDown after that.
+	maxBackupSlowdown, congestionHoldDown = 1.25, time.Second
 	// maxDeliveryTime is how long after a master has reported a change it may still arrive. It covers a heavy tenant's interval and a repair.
 	maxDeliveryTime = 60 * time.Millisecond
 	// backupFeatureVersion is active only once every controller reports its progress.
@@ -50,9 +50,12 @@ type BackupConfig struct {
 	SendReport func(packet []byte)
 }
 
-// backedUpMaster is another controller. Apart from the methods that say otherwise, Master belongs to exchangeProgress.
+// backedUpMaster is another controller. Apart from the methods that say otherwise, the first three fields belong to exchangeProgress.
 type backedUpMaster struct {
 	backup.Master
+	budget backup.Budget
+	// isFailing means that it has a verdict of a stall.
+	isFailing bool
 	// gap is nil unless it is late, and this controller can send in its place.
 	gap atomic.Pointer[gap]
 	// isInTime means that it reports and is not late. isStalled means that it is late by stalledLag or more.
@@ -74,6 +77,9 @@ type backupState struct {
 	threshold, controllerCount    atomic.Int64
 	// The signals wake exchangeProgress, subscribeBindings and sendBackupDeltas.
 	progressSignal, bindingSignal, deltaSignal chan struct{}
+
+	// congestedAt belongs to exchangeProgress.
+	congestedAt time.Time
 
 	// mutex guards unsubscribed.
 	mutex        sync.Mutex
@@ -185,16 +191,30 @@ func (srv *Server) exchangeProgress(ctx context.Context) {
 // updateMasters sets the gaps of the masters that are late. It reports whether any master lags.
 func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPending bool) {
 	s := &srv.backups
-	hasCapacity := !srv.packetLimiter.IsOverloaded() && srv.packetLimiter.GetSlowdown() < maxBackupSlowdown && srv.GetSendDelay() < backup.MaxThreshold
+	if srv.isLinkOverloaded.Load() || srv.packetLimiter.GetSlowdown() >= maxBackupSlowdown || srv.GetSendDelay() >= backup.MaxThreshold {
+		s.congestedAt = now
+	}
+	hasCapacity := now.Sub(s.congestedAt) > congestionHoldDown
 	s.lacksCapacity.Store(!hasCapacity)
-	threshold, masters, hasGap := max(time.Duration(s.threshold.Load()), backup.MinThreshold), make([]*backup.Master, 0, 64), false
-	for _, value := range s.masters.Range {
+	threshold, masters, lateCount := max(time.Duration(s.threshold.Load()), backup.MinThreshold), make([]*backup.Master, 0, 64), 0
+	for name, value := range s.masters.Range {
 		m := value.(*backedUpMaster)
-		masters = append(masters, &m.Master)
 		isPending = m.Update(sent, threshold, now) || isPending
+		verdict := srv.verdicts.Load().FindSuspect(name.(string))
+		m.isFailing = verdict.GetIsStalled() && !verdict.IsRecovering
 		m.isInTime.Store(m.IsReporting(now) && !m.IsLate)
 		m.isStalled.Store(m.IsLate && m.Lag >= stalledLag)
-		if m.IsLate && hasCapacity {
+		if masters = append(masters, &m.Master); m.IsLate {
+			lateCount++
+		}
+	}
+	hasGap := false
+	for _, value := range s.masters.Range {
+		m := value.(*backedUpMaster)
+		// Two kinds of master need no budget, because they cost no more than the loss of a controller, for which there is room:
+		// one with a verdict, whose agents soon move, and one that alone is far behind, as on a starved host.
+		isDue, isExempt := m.IsLate && hasCapacity, m.isFailing || m.Lag >= backup.SlowLag && lateCount <= max(1, len(masters)/4)
+		if m.budget.Admit(isDue && !isExempt, now) || isDue && isExempt {
 			m.gap.Store(&gap{m.SentVersion, min(m.SentVersion, sent.GetVersionBefore(now.Add(-m.Lag-maxDeliveryTime)))})
 			hasGap = true
 		} else {

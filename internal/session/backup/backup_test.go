@@ -88,3 +88,45 @@ func TestMasterWithoutReportsIsNotLate(t *testing.T) {
 	require.False(t, m.Update(&timeline, MinThreshold, start.Add(reportTimeout)))
 	require.False(t, m.IsLate)
 }
+
+func TestBudgetCoversStallsButNotConstantLateness(t *testing.T) {
+	// measureShare returns the share of 60 s in which the backup sends, if the master is late for lateDuration of each second.
+	measureShare := func(lateDuration time.Duration) (share float64) {
+		const interval, stepCount = 2 * time.Millisecond, 30_000
+		var budget Budget
+		for step := range stepCount {
+			elapsed := time.Duration(step) * interval
+			if budget.Admit(elapsed%time.Second < lateDuration, time.Unix(0, 0).Add(elapsed)) {
+				share += 1.0 / stepCount
+			}
+		}
+		return share
+	}
+	require.InDelta(t, 0.07, measureShare(70*time.Millisecond), 0.001)
+	require.InDelta(t, 1.0/budgetDivisor, measureShare(500*time.Millisecond), 0.01)
+	require.InDelta(t, 1.0/budgetDivisor, measureShare(time.Second), 0.01)
+}
+
+// All four masters pause for 12 ms in each 100 ms, and one of them for 100 ms once a second.
+func TestThresholdOutlastsFrequentPausesButNotAStall(t *testing.T) {
+	const interval, stepCount = 2 * time.Millisecond, 10_000
+	var timeline Timeline
+	var shares [4]float64
+	masters := []*Master{{}, {}, {}, {}}
+	for step := range stepCount {
+		elapsed := time.Duration(step) * interval
+		now := time.Unix(0, 0).Add(elapsed)
+		timeline.RecordVersion(uint64(step+1), now)
+		threshold := ComputeThreshold(masters, now)
+		for index, m := range masters {
+			if elapsed%(100*time.Millisecond) >= 12*time.Millisecond && (index > 0 || elapsed%time.Second >= 100*time.Millisecond) {
+				m.RecordReport(uint64(step+1), now)
+			}
+			if m.Update(&timeline, threshold, now); m.IsLate && step >= stepCount/2 {
+				shares[index] += 2.0 / stepCount
+			}
+		}
+	}
+	require.InDelta(t, 0.095, shares[0], 0.01)
+	require.Zero(t, max(shares[1], shares[2], shares[3]))
+}

@@ -17,7 +17,9 @@ const (
 	MaxThreshold = 50 * time.Millisecond
 	// A master's usual lag is the lagQuantile of its lags before each report. A sample changes it by at most lagStep.
 	lagQuantile, lagStep = 0.9, 0.02
-	// The threshold is lagFactor times the usual lag. A higher quantile would follow the catch-up after each stall.
+	// Its usual silence is the silenceQuantile of the times without a report in which it has lagged. The catch-up adds none of those.
+	silenceQuantile, silenceStep = 0.995, 0.1
+	// The threshold is lagFactor times the usual lag or silence. A higher lagQuantile would follow the catch-up after each stall.
 	lagFactor = 1.5
 	// A master that still reports is late only at busyMargin above the threshold. It is probably about to send, and short of CPU time.
 	busyMargin = 10 * time.Millisecond
@@ -31,9 +33,10 @@ type Master struct {
 	reportedAt time.Time
 
 	// Update sets these fields. SentVersion is that of the last report, and Lag the age of the version after it.
-	SentVersion   uint64
-	Lag, usualLag time.Duration
-	IsLate        bool
+	SentVersion            uint64
+	Lag, silentLag         time.Duration
+	usualLag, usualSilence time.Duration
+	IsLate                 bool
 }
 
 // RecordReport may be called from any goroutine. It ignores a report that a later one has overtaken.
@@ -62,15 +65,22 @@ func (m *Master) Update(timeline *Timeline, threshold time.Duration, now time.Ti
 	sentVersion, silence := m.getReport(now)
 	isReporting := silence < reportTimeout
 	if sentVersion != m.SentVersion { // A stall is one sample, however long it is.
-		factor := 1 - lagStep*(1-lagQuantile)
-		if m.Lag > m.usualLag {
-			factor = 1 + lagStep*lagQuantile
-		}
-		m.usualLag = min(max(time.Duration(float64(m.usualLag)*factor), MinThreshold/2), MaxThreshold)
+		m.usualLag = updateQuantile(m.usualLag, m.Lag, lagQuantile, lagStep)
+		m.usualSilence = updateQuantile(m.usualSilence, m.silentLag, silenceQuantile, silenceStep)
 	}
 	m.SentVersion, m.Lag = sentVersion, timeline.GetLag(sentVersion, now)
-	m.IsLate = isReporting && (min(m.Lag, silence) > threshold || m.Lag > threshold+busyMargin)
+	m.silentLag = min(m.Lag, silence)
+	m.IsLate = isReporting && (m.silentLag > threshold || m.Lag > threshold+busyMargin)
 	return isReporting && sentVersion < timeline.GetLastVersion()
+}
+
+// updateQuantile changes estimate by at most the share step.
+func updateQuantile(estimate, sample time.Duration, quantile, step float64) time.Duration {
+	factor := 1 - step*(1-quantile)
+	if sample > estimate {
+		factor = 1 + step*quantile
+	}
+	return min(max(time.Duration(float64(estimate)*factor), MinThreshold/2), MaxThreshold)
 }
 
 // ComputeThreshold follows the lower median of the usual lags, so that a minority of slow masters cannot raise it.
@@ -78,7 +88,7 @@ func ComputeThreshold(masters []*Master, now time.Time) time.Duration {
 	lags := make([]time.Duration, 0, 64)
 	for _, m := range masters {
 		if m.IsReporting(now) {
-			lags = append(lags, m.usualLag)
+			lags = append(lags, max(m.usualLag, m.usualSilence))
 		}
 	}
 	if len(lags) == 0 {
