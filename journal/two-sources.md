@@ -102,3 +102,7 @@ The targets were a p99 of 25 ms in `stalls` with no agent moved, and a quiet clu
 5. **Shorten the leader's outage.** The acknowledgements' p99 in `stalls` is 24 to 30 by itself.
 
 Not built: port status and queries through a backup; a `Hello` without the list of partitions when a backup will continue; a lower weight for a controller that stays slow. A wait asks the backups only while the master is late, so not if it froze after its last delta in an idle cluster. Nothing has run on separate machines or with 45 controllers. No liveness rule has been deleted, since the default still needs them all.
+
+## Sixteen machines
+
+The question, which one machine cannot answer: with separate hosts and a real network, do backups bring the median fleet machine's steady and crash p99 within three times the floor of the same run, without a false failover?

@@ -123,7 +123,7 @@ func addTuningFlags(flags *pflag.FlagSet, config *controller.Config) {
 	flags.BoolVar(&config.Tuning.DisableAcquireBatching, "disable-acquire-batching", false, "for measurements: commit each agent's epoch as its own log entry")
 	flags.BoolVar(&config.Tuning.DisableDatagrams, "disable-datagrams", false, "send deltas only over TCP, and open no UDP port")
 	flags.BoolVar(&config.Tuning.DisableCoalescing, "disable-coalescing", false, "for measurements: never coalesce a tenant's changes")
-	flags.StringVar((*string)(&config.Tuning.BackupPolicy), "backup-policy", "off", "for measurements: when a standby sends in place of a late master: off, adaptive or fixed")
+	flags.StringVar((*string)(&config.Tuning.BackupPolicy), "backup-policy", "adaptive", "for measurements: when a standby sends in place of a late master: off, adaptive or fixed")
 	hideFlags(flags, "backup-policy", "disable-fast-election", "disable-acquire-batching", "disable-coalescing")
 }
 

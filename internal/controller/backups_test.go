@@ -17,7 +17,7 @@ func TestChangeAndWaitNeedNoLateMaster(t *testing.T) {
 		return
 	}
 	const hypervisorCount = 12
-	f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true, ControllerArguments: []string{"--backup-policy=adaptive"}})
+	f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true})
 	f.startFleet(hypervisorCount)
 	time.Sleep(8 * time.Second)
 	leader, followers := f.findRoles()

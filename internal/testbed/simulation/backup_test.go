@@ -128,6 +128,29 @@ func TestFailoverToTheBackupNeedsNoSubscription(t *testing.T) {
 	}
 }
 
+// A controller that has had no report of the master is asked to be a backup, and is none.
+func TestFailoverWithoutAContinuationListsThePartitions(t *testing.T) {
+	runBackupScenario(t, func(w *world) { blockReports(w.controllers...) }, func(w *world, h *hypervisor, ranked []*controller) {
+		entryCount := h.agent.GetStatus().SnapshotEntries
+		ranked[0].kill()
+		h.expectDelivery(w.apply(putPort(10, "hv-3")), backupDelay)
+		h.expectMaster(ranked[1])
+		require.Zero(t, ranked[1].getSessionServer().GetStatistics().BackupsContinued)
+		require.Less(t, h.agent.GetStatus().SnapshotEntries-entryCount, uint64(10))
+	})
+}
+
+func TestBackupReplacesASlowMasterBeyondItsBudget(t *testing.T) {
+	runBackupScenario(t, nil, func(w *world, h *hypervisor, ranked []*controller) {
+		const lag = 100 * time.Millisecond
+		ranked[0].configure(func(c *controller) { c.lag, c.hidesLag = lag, true })
+		for index := range 100 {
+			h.expectDelivery(w.apply(putPort(10, [...]string{"hv-3", "hv-1"}[index%2])), lag/2)
+		}
+		h.expectSnapshotCount(1)
+	})
+}
+
 func TestSecondBackupSendsOnlyWhileTheFirstIsLateToo(t *testing.T) {
 	runBackupScenario(t, nil, func(w *world, h *hypervisor, ranked []*controller) {
 		ranked[0].running.close()
