@@ -4,7 +4,7 @@
 
 Each agent heard only its master, so a wide change waited for the slowest of all controllers. At ten times Nalora the median master was 52 ms behind and the worst 207, with half of their cores idle. On one machine, stopping each controller for 3% of the time raised the p99 from 26 to 117 ms, and moved 2,860 agents. Faster detection cannot help, because a move costs more than most stalls.
 
-[Architecture](../docs/internals/architecture.md#backups) describes the result, which is **off by default**, and [leader-timeout.md](leader-timeout.md) the part that replaces the leader.
+[Architecture](../docs/internals/architecture.md#backups) describes the result, and [leader-timeout.md](leader-timeout.md) the part that replaces the leader. This entry has the first design, which made a quiet cluster slower. [passive-backups.md](passive-backups.md) has the one that replaced its queues and its policy.
 
 ## What a prototype showed
 
@@ -91,18 +91,6 @@ No run had a violation, a redundant write, a false election or a false failover.
 
 Later, the queues were collected every 30 ms or so instead of after each change. That has not been measured at full size.
 
-## Why it is off, and what comes next
+## Why it stayed off
 
-The targets were a p99 of 25 ms in `stalls` with no agent moved, and a quiet cluster no slower. The best was 42 with none moved, and the quiet p99 at least half as high again. In the order of their likely gain:
-
-1. **Take the backups' work off the lock.** A backup needs no queue per agent while its master is in time. The store's history already has every change, encoded once. With only the subscription's links, a backup could skip the fan-out, and replay the history from the master's version once that is late.
-2. **End the feedback.** A report waits for the same lock as the deltas, and counts the controller's deltas as a backup as its own backlog. It should come from the writers, and cover only the sessions.
-3. **Send less.** The overlap repeats 60 ms, and large changes travel unpacked, over TCP, at a system call each.
-4. **Go back to one backup** unless the second then pays. It is one line in `maintainBackups`.
-5. **Shorten the leader's outage.** The acknowledgements' p99 in `stalls` is 24 to 30 by itself.
-
-Not built: port status and queries through a backup; a `Hello` without the list of partitions when a backup will continue; a lower weight for a controller that stays slow. A wait asks the backups only while the master is late, so not if it froze after its last delta in an idle cluster. Nothing has run on separate machines or with 45 controllers. No liveness rule has been deleted, since the default still needs them all.
-
-## Sixteen machines
-
-The question, which one machine cannot answer: with separate hosts and a real network, do backups bring the median fleet machine's steady and crash p99 within three times the floor of the same run, without a false failover?
+The targets were a p99 of 25 ms in `stalls` with no agent moved, and a quiet cluster no slower. The best was 42 with none moved, and the quiet p99 at least half as high again.

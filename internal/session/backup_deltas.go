@@ -16,7 +16,7 @@ import (
 )
 
 // This file sends what a late master has not sent. It shares no queue with the sessions' sender,
-// so a controller's work as a backup never counts as its own lag. See journal/two-sources.md.
+// so a controller's work as a backup never counts as its own lag. See journal/passive-backups.md.
 
 const (
 	// maxEarlierHistoryCount bounds the history IDs in one delta of a backup. Each election adds two.

@@ -82,7 +82,7 @@ type Tuning struct {
 	// DisableAcquireBatching commits each Acquire as its own log entry. It only
 	// serves to measure batching: see journal/failover-levers.md.
 	DisableAcquireBatching bool
-	// BackupPolicy says when a standby sends what a master has not sent. The others than the default only serve to measure it: see journal/two-sources.md.
+	// BackupPolicy says when a standby sends what a master has not sent. The others than the default only serve to measure it: see journal/passive-backups.md.
 	BackupPolicy BackupPolicy
 }
 

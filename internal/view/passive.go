@@ -7,7 +7,7 @@ import (
 )
 
 // A backup rarely sends what it follows, so its subscriber is passive: a change adds no bytes to a
-// queue, but one word to a log that all passive subscribers share. See journal/two-sources.md.
+// queue, but one word to a log that all passive subscribers share. See journal/passive-backups.md.
 
 const (
 	// deliveryLogLength covers about 3 s at 2,000 changes/s.
