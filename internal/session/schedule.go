@@ -133,7 +133,8 @@ func (q *changeQueue) getDelay(now time.Time) (delay time.Duration) {
 	return delay
 }
 
-// recordChange is called by the store, at least once for each version that changes c's view. The caller holds Server.mutex.
+// recordChange is called by the store, at least once for each version that changes c's view, unless the
+// version only extends shared queues that c reads already. The caller holds Server.mutex.
 func (c *connection) recordChange() {
 	s := c.server.sender
 	switch version := c.server.store.GetVersion(); {
@@ -147,10 +148,15 @@ func (c *connection) recordChange() {
 
 // scheduleChange queues the connections of recordChange as one change of tenant. The caller holds Server.mutex.
 func (s *sender) scheduleChange(now time.Time, tenant uint32) {
+	// The connections that are queued for an earlier change of a shared queue count toward the tenant's load too.
+	width := max(len(s.changed), s.server.store.GetSharedWidth())
+	if width == 0 {
+		return
+	}
+	release, deadline, interval := s.tenants.AddChange(now, tenant, width, s.pacer.GetRate())
 	if len(s.changed) == 0 {
 		return
 	}
-	release, deadline, interval := s.tenants.AddChange(now, tenant, len(s.changed), s.pacer.GetRate())
 	if interval >= minStaggeredInterval {
 		release = s.addStaggered(now, release, deadline, interval)
 	} else {

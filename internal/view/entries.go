@@ -135,15 +135,27 @@ func (s *Store) publishEffect(index partitionIndex, effect *entryEffect) {
 	sequence := s.history.firstSequence + uint64(s.history.recordCount)
 	s.history.appendEntryChange(s.version, p, effect.previousDigest, effect.chunks)
 	isShared := entry.GetSize(effect.chunks) > maxCopiedSize
+	shared := s.shareEffect(index, effect)
 	for _, slot := range s.getViewArena(p).GetSlots(p.views) {
 		if slot.Key == 0 {
 			continue
 		}
-		if passive := s.deliveryLog.findView(slot.Key); passive != nil {
+		switch passive := s.deliveryLog.findView(slot.Key); {
+		case passive != nil:
 			passive.summary.Add(effect.difference)
 			s.deliveryLog.append(passive, sequence, s.version)
-		} else {
-			s.subscribers.byIndex[slot.Key].queueChange(p, effect.chunks, isShared, effect.difference)
+		case shared == nil:
+			subscriber := s.subscribers.byIndex[slot.Key]
+			subscriber.queueChange(p, effect.chunks, isShared, effect.difference)
+			subscriber.notify()
+		case shared.firstUnread[slot.Key] == 0:
+			shared.addReader(s.subscribers.byIndex[slot.Key])
+		}
+	}
+	if shared != nil {
+		s.sharedWidth = max(s.sharedWidth, shared.readerCount)
+		if shared.readerCount == 0 { // All subscribers are passive.
+			delete(s.sharedQueues, index)
 		}
 	}
 }

@@ -33,3 +33,9 @@ func (s *Store) CountInterned() (count int) {
 	}
 	return count
 }
+
+// SetMinSharedViewCount replaces the number of views from which a partition gets a shared queue.
+func (s *Store) SetMinSharedViewCount(count int) { s.minSharedViewCount = count }
+
+// CountSharedQueues returns the number of partitions that have a shared queue.
+func (s *Store) CountSharedQueues() int { return len(s.sharedQueues) }

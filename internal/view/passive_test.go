@@ -24,6 +24,9 @@ func TestReplayLeadsToTheComputedViewFromAnyVersionOfItsRange(t *testing.T) {
 			if seed%2 == 1 {
 				store.ForceConcurrency()
 			}
+			if seed >= 2 {
+				store.SetMinSharedViewCount(1)
+			}
 			type follower struct {
 				modelAgent
 				passive               *view.Subscriber

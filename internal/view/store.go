@@ -34,6 +34,11 @@ type Store struct {
 	// minConcurrentSize is the number of records and dependencies from which Apply uses several goroutines.
 	minConcurrentSize int
 
+	sharedQueues map[partitionIndex]*sharedQueue
+	// minSharedViewCount is the number of views from which a partition gets a sharedQueue.
+	minSharedViewCount int
+	sharedWidth        int
+
 	// enteredEntryCount is the Update.EnteredEntryCount of the update in progress.
 	enteredEntryCount int
 
@@ -64,6 +69,9 @@ func NewStore(seed entry.Seed, version uint64, state *State) *Store {
 		history:     history{disabled: true},
 
 		minConcurrentSize: 4096,
+
+		sharedQueues:       map[partitionIndex]*sharedQueue{},
+		minSharedViewCount: defaultMinSharedViewCount,
 	}
 	for shard := range store.viewArenas {
 		store.viewArenas[shard] = arena.New[uint32]()
@@ -80,7 +88,7 @@ func (s *Store) GetVersion() uint64 { return s.version }
 
 // Apply advances the store to version. The update may be nil.
 func (s *Store) Apply(version uint64, update *Update) {
-	s.version = version
+	s.version, s.sharedWidth = version, 0
 	s.history.dropOldest()
 	if update == nil {
 		return

@@ -42,7 +42,7 @@ type traversal struct {
 // snapshot accounts for every partition, in the shortest form that inventory
 // allows. With the changes behind it, it is a snapshot of their version, so the
 // first TakeChanges may come at any time. Apply calls notify after each
-// addition to the queue. A hypervisor may have several subscribers.
+// addition to the queue, except as GetSharedWidth says. A hypervisor may have several subscribers.
 func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) *Subscriber {
 	subscriptions := []Subscription{{Hypervisor: hypervisor, Inventory: inventory, Notify: notify}}
 	s.SubscribeAll(subscriptions)

@@ -17,7 +17,7 @@ const (
 
 // Subscriber is the queue of changes to one hypervisor's view.
 type Subscriber struct {
-	// The struct is two cache lines, and a change writes only the first.
+	// The struct is three cache lines, and a change to its own queue writes only the first.
 	// backlog is nil while queue has all changes and is not full.
 	backlog *backlog
 	summary entry.Summary
@@ -27,6 +27,9 @@ type Subscriber struct {
 	index uint32
 	// heldCount is the number of entries in the view at the last TakeChanges.
 	heldCount uint32
+	// sharedQueues have further changes, which are not in summary yet.
+	sharedQueues []*sharedQueue
+	_            [40]byte
 }
 
 type subscriberSet struct {
@@ -129,6 +132,7 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 
 // Unsubscribe removes subscriber. Call it once.
 func (s *Store) Unsubscribe(subscriber *Subscriber) {
+	s.copySharedQueues(subscriber)
 	s.changeReferences(subscriber, s.roots[s.subscribers.hypervisors[subscriber]], -1)
 	s.subscribers.remove(subscriber)
 	if passive := s.deliveryLog.findView(subscriber.index); passive != nil {
@@ -139,6 +143,7 @@ func (s *Store) Unsubscribe(subscriber *Subscriber) {
 // TakeChanges empties subscriber's queue, appending its chunks to buffer, which
 // must be empty. They are valid until the next call for subscriber.
 func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Changes {
+	s.copySharedQueues(subscriber)
 	changes := Changes{Version: s.version, Summary: subscriber.summary}
 	if subscriber.backlog != nil {
 		changes.images, subscriber.backlog = s.encodeDeferred(subscriber), nil
@@ -153,17 +158,24 @@ func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Change
 }
 
 // HasChanges reports whether the queue is not empty.
-func (u *Subscriber) HasChanges() bool { return u.queue.GetSize() > 0 || u.backlog != nil }
+func (u *Subscriber) HasChanges() bool {
+	return u.queue.GetSize() > 0 || u.backlog != nil || len(u.sharedQueues) > 0
+}
 
 // IsLarge reports whether the queue exceeds MaxSmallQueueSize.
 func (u *Subscriber) IsLarge() bool { return u.GetQueuedSize() > MaxSmallQueueSize }
 
 // GetQueuedSize estimates the number of bytes that TakeChanges would return.
 func (u *Subscriber) GetQueuedSize() int {
-	if u.backlog == nil {
-		return u.queue.GetSize()
+	size := u.queue.GetSize()
+	if u.backlog != nil {
+		size += u.backlog.deferredSize
 	}
-	return u.queue.GetSize() + u.backlog.deferredSize
+	for _, shared := range u.sharedQueues {
+		blocks, _ := shared.getUnread(u)
+		size += len(blocks)
+	}
+	return size
 }
 
 // queueChange adds chunks, which change p and the view's summary by difference. isShared says that they are immutable and large.
@@ -178,7 +190,6 @@ func (u *Subscriber) queueChange(p *partition, chunks []entry.Chunk, isShared bo
 		}
 	}
 	u.summary.Add(difference)
-	u.notify()
 }
 
 // changeView adds difference, 1 or -1, to the references to a partition, and queues those that thereby enter or leave the view.
@@ -218,6 +229,7 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 			continue
 		}
 		subscriber := s.subscribers.byIndex[subscriberIndex]
+		s.copySharedQueues(subscriber)
 		switch {
 		case subscriber.isDeferred(p) || isEntering && (p.getSize() > maxCopiedSize || subscriber.isFull()):
 			subscriber.deferCrossing(p, isEntering)

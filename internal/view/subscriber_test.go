@@ -145,6 +145,9 @@ func checkSubscribers(t *testing.T, seed uint64, hypervisors []string, requests 
 		deriveUpdate = view.DeriveConcurrently
 		store.ForceConcurrency()
 	}
+	if seed%4 >= 2 || seed == 9 {
+		store.SetMinSharedViewCount(1 + len(hypervisors)/20)
+	}
 	store.SetMaxHistorySize(len(hypervisors) * len(requests) * 8) // Some agents outlast it.
 	var update view.Update
 	for requestIndex, request := range requests {

@@ -1,0 +1,105 @@
+package view_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/bench/workload"
+	"github.com/nalora-cloud/holdfast/internal/intent"
+	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/view"
+)
+
+// regionStore follows the workload of the profile region.
+type regionStore struct {
+	*view.Store
+	state    *intent.State
+	workload *workload.Workload
+	update   view.Update
+}
+
+func newRegionStore(t testing.TB, profileName string, duration time.Duration) *regionStore {
+	profile, err := workload.ParseProfile(profileName)
+	require.NoError(t, err)
+	generated := workload.Generate(workload.Options{Profile: profile, Seed: 1, Duration: duration})
+	r := &regionStore{Store: view.NewStore(1, 0, nil), state: intent.NewState(), workload: generated}
+	for operations := range slices.Chunk(generated.Initial, 10_000) {
+		r.applyOperations(operations)
+	}
+	return r
+}
+
+func (r *regionStore) applyOperations(operations []*holdfastv1.Operation) {
+	view.DeriveUpdate(intenttest.Apply(r.state, intenttest.NewRequest(operations...)).Changes, &r.update)
+	r.Apply(r.state.GetVersion(), &r.update)
+}
+
+func TestWideChangesNotifyASubscriberOncePerSharedQueue(t *testing.T) {
+	t.Parallel()
+	store := newRegionStore(t, "region-0.01x", 300*time.Second)
+	hypervisors := store.workload.ListHypervisors()
+	agents, notificationCount := make([]modelAgent, len(hypervisors)), 0
+	for index := range agents {
+		agents[index].hypervisor = hypervisors[index]
+		agents[index].subscriber = store.Subscribe(hypervisors[index], newInventory(nil), func() { notificationCount++ })
+		agents[index].takeSnapshot(t, store.Store)
+	}
+	deliveryCount := 0
+	for index, change := range store.workload.Changes {
+		if !change.IsOfLargeTenant {
+			continue
+		}
+		store.applyOperations(change.Operations)
+		deliveryCount += store.GetSharedWidth()
+		if index%10 == 0 { // The other agents lag, so the shared queues overflow.
+			agents[0].applyChanges(t, store.TakeChanges(agents[0].subscriber, nil), nil)
+		}
+	}
+	require.Greater(t, deliveryCount, 100_000)
+	require.Less(t, notificationCount, deliveryCount/2)
+
+	require.NotZero(t, store.CountSharedQueues())
+	store.Unsubscribe(agents[len(agents)-1].subscriber)
+	for index := range agents[:len(agents)-1] {
+		agents[index].applyChanges(t, store.TakeChanges(agents[index].subscriber, nil), nil)
+		require.False(t, agents[index].subscriber.HasChanges())
+	}
+	require.Zero(t, store.CountSharedQueues())
+	for _, agent := range agents[:5] {
+		requireComputedView(t, view.Compute(store.state.Snapshot(), agent.hypervisor), agent.getRecords())
+	}
+}
+
+// BenchmarkRegionChanges times Apply and TakeChanges on one of 15 masters, which sends to each agent after 1,500 changes.
+func BenchmarkRegionChanges(b *testing.B) {
+	for _, minSharedViewCount := range []int{math.MaxInt, 128} {
+		b.Run(fmt.Sprint("shared=", minSharedViewCount != math.MaxInt), func(b *testing.B) {
+			store := newRegionStore(b, "region", 5*time.Second)
+			store.SetMinSharedViewCount(minSharedViewCount)
+			var subscribers []*view.Subscriber
+			for hypervisors := range slices.Chunk(store.workload.ListHypervisors(), 15) {
+				subscribers = append(subscribers, store.Subscribe(hypervisors[0], newInventory(nil), func() {}))
+				store.TakeChanges(subscribers[len(subscribers)-1], nil)
+			}
+			var applyDuration, takeDuration time.Duration
+			for index, change := range store.workload.Changes {
+				view.DeriveUpdate(intenttest.Apply(store.state, intenttest.NewRequest(change.Operations...)).Changes, &store.update)
+				start := time.Now()
+				store.Apply(store.state.GetVersion(), &store.update)
+				applied := time.Now()
+				if index%1500 < len(subscribers) {
+					store.TakeChanges(subscribers[index%1500], nil)
+				}
+				applyDuration, takeDuration = applyDuration+applied.Sub(start), takeDuration+time.Since(applied)
+			}
+			b.ReportMetric(float64(applyDuration)/float64(len(store.workload.Changes)), "apply-ns/change")
+			b.ReportMetric(float64(takeDuration)/float64(len(store.workload.Changes)), "take-ns/change")
+		})
+	}
+}
