@@ -51,6 +51,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Numbers across incarnations](incarnation-numbers.md)
 - [One outcome per request](one-outcome-per-request.md)
 - [One sync per commit](one-sync-per-commit.md)
+- [One table of the switches](switch-table.md)
 - [Outcomes and cost of Apply](api-outcomes.md)
 - [Raft library, log store and commit path](raft-and-log-store.md)
 - [Reading an Open vSwitch table back without rewriting it](open-vswitch-read-back.md)
@@ -93,6 +94,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 ## Measurements
 
 - [20,000 changes per second on one machine](high-rates.md)
+- [A region, and the loss of a zone](region.md)
 - [Costs of single components](component-costs.md)
 - [Fifty chaos seeds, and the one-hour soak](chaos-and-soak.md)
 - [Figures of earlier commits](earlier-figures.md)

@@ -2,7 +2,7 @@
 
 ## Problem
 
-At ten times Nalora a restart took 20 s, with 730,000 changes to replay. The target is 5 s. **It is missed.**
+At ten times Nalora a restart took 20 s, with 730,000 changes to replay. The target is 5 s. The first two attempts missed it by far; [the third](#a-third-attempt) has the current figures.
 
 ## Roofline
 
@@ -52,3 +52,24 @@ The views are now the bottleneck of a planned restart, and the replay that of a 
 On separate machines with 6 vCPUs at 20,000 changes/s (`9645aa4`, one run each, near the end of the load), a non-voter was current 11.5 s after its start following a SIGTERM,
 and 32 s following a SIGKILL. The checkpoint before the stop took 2.1 s. In an earlier run there (`1dea3b9`) the restore alone took about 10 s, twice the benchmark's.
 These machines fault every new page in their host, which is my guess at the difference.
+
+## A third attempt
+
+| Option | Result |
+|---|---|
+| Build the view store in shards, each with its own allocator | Chosen. |
+| Increments: the resources written since the checkpoint, stored every few seconds and merged into the tables in parallel | Chosen. They take about 150 bytes per change, and leave only the last seconds to replay. |
+| Sort an increment when it is written | Rejected. It would cost CPU time all the time, to save some at a restart. |
+| Find the increment by comparing two snapshots | Rejected. It reads the whole state each time. |
+| Fail a transfer to a member that is far behind, and send again after a new checkpoint | Built and replaced. A cascade's upstream member would have refused the member meanwhile. |
+
+`BenchmarkRestart` with `-profile nalora-10x` on 5 cores, one run each, at a load average of about 25:
+
+| | Before | After |
+|---|---|---|
+| Decode the checkpoint, 500 MiB | 1.3 s | 1.3 s |
+| Derive the views and fill the store | 4.2 s | 2.1 s |
+| Restore | 5.6 s | 3.5 s |
+| Restore, and 720,000 later changes | 14.6 s, of which 9 s are the replay at 12.5 µs each | 4.3 s, from 107 MiB of increments |
+
+The benchmark leaves out the start of the process, the log, and the changes after the last increment.
