@@ -30,8 +30,10 @@ With three controllers and the load on 16 cores of a quiet machine, beside anoth
 
 ## The sag was a trap in admission
 
-The apply loop needs 12 to 16 µs per change, with or without nine million outcomes, so at 50,000/s it is about 80% busy. Admission calls that a shortage, which alone delays only heavy tenants. But one stall of ten times a limit lowers every tenant's allowance, and the allowance grew again only without any shortage, which at that rate never came. The larger ordinary tenants stayed heavy for good.
+The apply loop needs 12 to 16 µs per change, with or without nine million outcomes, so at 50,000/s it is about 80% busy. Admission called that a shortage, which alone delays only heavy tenants. But one stall of ten times a limit lowers every tenant's allowance, and the allowance grew again only without any shortage, which at that rate never came. The larger ordinary tenants stayed heavy for good.
 
 The allowance now also grows, by 6% per sample, while the pressure is below 5. `TestBusyClusterRegainsItsRateAfterAStall` had calls refused 8 s after a stall of half a second, and now has none above 20 ms.
+
+The limit of 75% was a second trap: it capped the heavy rate below the offered rate, so a tenant that the stall had queued never caught up. The loop is now short at 95%, and above 75% the heavy rate grows by 1% per sample.
 
 **Part of the backlog is the benchmark's.** Six ports each get 0.3% of the changes, in order. At 50,000/s that is one every 6.7 ms, which is less than an acknowledgement takes at that load. Their queues grow by about 700 changes a second in all, whatever the cluster's capacity.

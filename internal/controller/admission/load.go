@@ -131,7 +131,7 @@ func (l *loadEstimator) adjustLimits(gauge *pressureGauge) {
 	}
 	if !l.isShort {
 		l.caution = max(0, l.caution-sampleInterval)
-		growth := min(l.getGrowth(), max(1, 1/gauge.latest.getMax()))
+		growth := min(l.getGrowth(), gauge.maxGrowth, max(1, 1/gauge.latest.getMax()))
 		limit := 2 * l.heavyWork.rate
 		if l.slowTailFor > 0 {
 			limit = min(limit, l.heavyRate)

@@ -2,12 +2,13 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
 // A resource is short above these limits. Without light tenants, only maxIdleDelay applies.
 const (
-	maxApplyUtilization = 0.75
+	maxApplyUtilization = 0.95
 	maxApplyWait        = 5 * time.Millisecond
 	maxReplicaBacklog   = 100 * time.Millisecond
 	// maxDeliveryDelay is above the least delay of the last minute, which is the distance to the switches.
@@ -17,6 +18,10 @@ const (
 
 	// maxSenderPressure leaves a margin, because a sender that lowers its rate delays the wide changes of all tenants.
 	maxSenderPressure = 0.5
+
+	// The heavy rate grows by only busyGrowth while the apply loop is above busyApplyUtilization. It would otherwise pass the
+	// loop's capacity before a delay shows. Without any growth, tenants that a stall has queued could never catch up.
+	busyApplyUtilization, busyGrowth = 0.75, 1.01
 
 	// severePressure is the pressure above which the allowance falls too.
 	severePressure = 10
@@ -67,6 +72,8 @@ type pressureGauge struct {
 	// or SenderPressure above maxSenderPressure, in the last sample.
 	hasSlowTail bool
 	baseDelay   recentMinimum
+	// maxGrowth keeps the next sample of the heavy rate within the limits.
+	maxGrowth float64
 }
 
 func (g *pressureGauge) addSample(now time.Time, elapsed time.Duration, measured Measurements, hasLightTenants bool) {
@@ -78,10 +85,12 @@ func (g *pressureGauge) addSample(now time.Time, elapsed time.Duration, measured
 	}
 	g.hasSlowTail = hasLightTenants &&
 		(measured.TailDeliveryDelay-g.baseDelay.getMinimum() > maxDeliveryDelay || measured.SenderPressure > maxSenderPressure)
+	g.maxGrowth = math.Inf(1)
 	if hasLightTenants {
 		seconds := max(elapsed, sampleInterval).Seconds()
 		g.latest.log = max(measured.BatchSeconds/seconds/maxApplyUtilization, measured.SquaredBatchSeconds/seconds/maxApplyWait.Seconds(),
 			measured.ReplicaBacklog.Seconds()/maxReplicaBacklog.Seconds())
+		g.maxGrowth = max(busyGrowth, busyApplyUtilization*seconds/max(measured.BatchSeconds, math.SmallestNonzeroFloat32))
 		g.latest.delivery = (measured.DeliveryDelay - g.baseDelay.getMinimum()).Seconds() / maxDeliveryDelay.Seconds()
 	}
 }
