@@ -30,3 +30,35 @@ The agent declares which partitions are pending, and which batches are slices. T
 - The batch that closes a view must leave it exact. Its changes arrive only then, also for latencies and waits.
 
 `TestSlicedViewsAreExact` runs random intents with slices of one to three records. `TestDefectsOfSlicesAreFound` plants six defects. `TestLargeViewDelaysOnlyItsOwnPort` covers status, waits and a failover in a cluster.
+
+## The transfer
+
+Slices take the write off other tenants' path, but not the transfer. Two changes reduce it:
+
+- **Images with a tail.** A busy tenant's view enters some switch all the time, and each of its changes invalidated the packed image. The image now stays, with its later changes appended, until these are 1/32 of it.
+- **Staggered deltas.** A heavy tenant's deltas left for all its switches at once, and other tenants' deltas waited behind that burst. The sessions now take turns in eight phases of its interval.
+
+## Measurements
+
+Single runs on 32 cores at `f4519a6`, before the staggering, with at most 0.42 cores stolen: `holdfast bench --profile nalora --agent-fraction 0.2 --scenario steady --duration 12s`. None had a violation or a redundant write.
+
+| Beside | Others' p50 / p99, ms | Their p99 before | The heavy tenant's p99 |
+|---|---|---|---|
+| Nothing | 3.1 / 5.9 | 7.4 | |
+| `--bulk-load churn`, twice | 3.8 / 12.4; 3.7 / 9.7 | 19 | 49; 46 |
+| `launch`, for 20 s | 3.7 / 15.5 | 54 | 50 |
+| `both` | 2.9 / 333 | 702 | |
+| `flood` | 4.2 / 75 | 103 | |
+| 40 tenants of 1,000 ports, each with 100 changes/s | 5.7 / 12.2 | | |
+| 5,000 migrations of one tenant, released at once | 3.0 / 14.3 | | |
+| A tenant of 20,000 ports that deletes them singly in 11 s | 4.2 / 75, with stalls of the disk | | |
+
+The earlier figures are from other machines, so only large differences count.
+
+On one real Open vSwitch and three busy cores, a tenant of 50,000 ports entered beside other tenants' changes. Their worst delay was 156 ms and their p99 85, against 1,706 and 1,622 for `887f071`, in one run each.
+
+## What stands in the way
+
+- **A view is still transferred and decoded in order** with other tenants' deltas: about 3 ms for 30,000 entries and 15 ms for 150,000, and the link's time. Slices in the protocol would need digests of partial views.
+- **`both` misses 30 ms.** Its one transaction reaches 740 simulated switches and costs each about 10 ms of CPU, at least half of it before the next delta. They share 32 cores, which real hypervisors do not. Its commit takes 40 ms too.
+- **A gateway is always active,** so a large routing domain enters it in one batch.

@@ -88,7 +88,6 @@ A pair on 16 busy cores each, before this change, had a p99 of 95, and 74 for `b
 
 ## What stands in the way
 
-- **Other tenants' p99 beside `churn` is 2.6 times that without it; the target is 1.5.** Admission delays nothing there. Of the slowest 199 changes, 74 were last in `receive` and 54 in `write`. The likely cause is the tenant's view, about 40,000 flows, which enters or leaves a switch in one batch for one change in twelve. That needs sliced views, not a lower rate.
-- **`both` misses 30 ms,** with `receive` at 662 ms: one transaction rewrites thousands of flows on nearly every switch, in order. Admission cannot divide an atomic transaction.
+- **`churn` and `both`** are limited by the size of the tenant's view and not by its rate: see [sliced-views.md](sliced-views.md#what-stands-in-the-way). Admission delays nothing in the former, and cannot divide the latter's atomic transaction.
 - **A flood's first 40 ms** start 10,000 goroutines in the benchmark's own process, on the other tenants' client. With constant rates, 187 to 196 of the slowest 199 changes were last in `schedule` or `client`.
 - A controller without sessions knows only the median of the others' 90th percentiles, once a second.
