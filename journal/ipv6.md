@@ -32,4 +32,4 @@ Forged advertisements, redirects and fragmented neighbor messages need no flow e
 
 A switch with 10,000 ports of one remote group has 30,632 flows of 39 bytes in memory. With both families it has 60,639, of 64 bytes on average, and computing and compiling its view takes 104 ms instead of 34.
 
-**Open.** The checker samples reachability only for IPv4, although it checks the entries and tables of both. The differential test has no IPv6 provider network or gateway. A gateway needs an IPv4 address. Nothing checks a tenant's prefixes before they are routed out.
+**Open.** Neither the checker's traces nor the differential test send IPv6 through a provider network or a gateway. A gateway needs an IPv4 address. Nothing checks a tenant's prefixes before they are routed out.

@@ -89,6 +89,7 @@ func (t *tracer) traceHypervisor(hypervisor string) {
 			t.tracePair(sender, target)
 		}
 	}
+	t.traceIPv6(hypervisor, peer.Hypervisor)
 }
 
 // listServices returns a tuple for each protocol, and for the edges of the port ranges of rules.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -30,6 +31,8 @@ type reachability struct {
 	portsByGroup      map[string][]*holdfastv1.Port
 	groups            map[string]*holdfastv1.SecurityGroup
 	gateways          []*holdfastv1.Gateway
+	// ipv6 has the IPv6 elements of the resources, and the other fields have those of IPv4.
+	ipv6 *reachability
 }
 
 // buildReachability folds the acknowledged operations into the final intent.
@@ -46,14 +49,26 @@ func (c *checker) buildReachability() *reachability {
 			}
 		}
 	}
+	r := newReachability(resources, featureVersion, false)
+	// Only the ports with IPv6 are copied again.
+	maps.DeleteFunc(resources, func(_ resourceKey, resource *holdfastv1.Resource) bool {
+		port := resource.GetPort()
+		return port != nil && !slices.ContainsFunc(port.Ips, isIPv6) &&
+			!slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool { return isIPv6(pair.Cidr) })
+	})
+	r.ipv6 = newReachability(resources, featureVersion, true)
+	return r
+}
+
+func newReachability(resources map[resourceKey]*holdfastv1.Resource, featureVersion uint32, keepsIPv6 bool) *reachability {
 	r := &reachability{
 		map[string]*holdfastv1.Network{}, map[string]*holdfastv1.Router{}, map[string][]*holdfastv1.SecurityRule{},
 		map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{},
-		map[string][]*holdfastv1.FloatingIP{}, featureVersion, map[string][]*holdfastv1.Port{}, map[string]*holdfastv1.SecurityGroup{}, nil,
+		map[string][]*holdfastv1.FloatingIP{}, featureVersion, map[string][]*holdfastv1.Port{}, map[string]*holdfastv1.SecurityGroup{}, nil, nil,
 	}
 	var ports []*holdfastv1.Port
 	for _, resource := range resources {
-		switch kind := selectIPv4(resource).GetKind().(type) {
+		switch kind := selectFamily(resource, keepsIPv6).GetKind().(type) {
 		case *holdfastv1.Resource_Network:
 			r.networks[kind.Network.Id] = kind.Network
 		case *holdfastv1.Resource_Router:
@@ -164,22 +179,12 @@ func (r *reachability) routePacket(router *holdfastv1.Router, destination entry.
 	if destination.Addr().IsMulticast() || destination == 1<<32-1 {
 		return "", 0, 32
 	}
-	findConnected := func(ip entry.IP) (network string, prefixLength int) {
-		for _, attachment := range router.Interfaces {
-			for _, cidr := range r.networks[attachment.Network].GetCidrs() {
-				if prefix := parsePrefix(cidr); prefix.Contains(ip.Addr()) {
-					return attachment.Network, prefix.Bits()
-				}
-			}
-		}
-		return "", -1
-	}
 	nextHop = destination
-	network, longest = findConnected(destination)
+	network, longest = r.findConnectedNetwork(router, destination.Addr())
 	for _, route := range router.Routes {
 		if prefix := parsePrefix(route.Destination); prefix.Contains(destination.Addr()) && prefix.Bits() > longest {
 			nextHop, longest = parseIP(route.NextHop), prefix.Bits()
-			network, _ = findConnected(nextHop)
+			network, _ = r.findConnectedNetwork(router, nextHop.Addr())
 		}
 	}
 	return network, nextHop, longest
@@ -188,7 +193,10 @@ func (r *reachability) routePacket(router *holdfastv1.Router, destination entry.
 // getProtocolNumber returns 0 for any protocol.
 func getProtocolNumber(rule *holdfastv1.SecurityRule) uint8 {
 	number, _ := strconv.Atoi(rule.Protocol)
-	names := map[string]uint8{"tcp": flow.ProtocolTCP, "udp": flow.ProtocolUDP, "icmp": flow.ProtocolICMP, "sctp": flow.ProtocolSCTP}
+	names := map[string]uint8{"tcp": flow.ProtocolTCP, "udp": flow.ProtocolUDP, "icmp": flow.ProtocolICMP, "icmpv6": flow.ProtocolICMPv6, "sctp": flow.ProtocolSCTP}
+	if rule.IpVersion == 6 {
+		names["icmp"] = flow.ProtocolICMPv6
+	}
 	return cmp.Or(uint8(number), names[strings.ToLower(rule.Protocol)])
 }
 
@@ -201,14 +209,21 @@ func (r *reachability) listRules(port *holdfastv1.Port) []*holdfastv1.SecurityRu
 	return rules
 }
 
+// matchesService applies all fields of rule but its remote. An ICMP tuple is an echo request.
+func matchesService(rule *holdfastv1.SecurityRule, direction string, tuple trace.Tuple) bool {
+	protocol, echoRequest, destinationPort := getProtocolNumber(rule), uint32(flow.ICMPEchoRequest), uint32(tuple.DestinationPort)
+	if rule.IpVersion == 6 {
+		echoRequest = flow.ICMPv6EchoRequest
+	}
+	return rule.Direction == direction && (protocol == 0 || protocol == tuple.Protocol) && (rule.IcmpType == nil || rule.GetIcmpType() == echoRequest) && rule.GetIcmpCode() == 0 &&
+		(rule.PortMax == 0 || rule.PortMin <= destinationPort && destinationPort <= rule.PortMax)
+}
+
 // admitsPacket applies the rules of port. isPhysical says that the path to remote is that to a physical machine.
 func (r *reachability) admitsPacket(port *holdfastv1.Port, direction string, remote entry.IP, tuple trace.Tuple, isPhysical bool) bool {
 	return port.PortSecurityDisabled || slices.ContainsFunc(r.listRules(port), func(rule *holdfastv1.SecurityRule) bool {
-		protocol := getProtocolNumber(rule)
-		switch destinationPort := uint32(tuple.DestinationPort); {
-		case rule.Direction != direction, protocol != 0 && protocol != tuple.Protocol,
-			rule.IcmpType != nil && rule.GetIcmpType() != flow.ICMPEchoRequest, rule.GetIcmpCode() != 0,
-			rule.PortMax != 0 && (destinationPort < rule.PortMin || destinationPort > rule.PortMax):
+		switch {
+		case !matchesService(rule, direction, tuple):
 			return false
 		case rule.RemoteGroup != "":
 			return slices.ContainsFunc(r.portsByGroup[rule.RemoteGroup], func(member *holdfastv1.Port) bool {

@@ -9,28 +9,30 @@ import (
 
 func isIPv6(text string) bool { return strings.Contains(text, ":") }
 
-// selectIPv4 returns what IPv4 packets depend on: resource without its IPv6 elements, or nil for a rule of IPv6.
-func selectIPv4(resource *holdfastv1.Resource) *holdfastv1.Resource {
-	if resource.GetSecurityRule().GetIpVersion() == 6 {
+// selectFamily returns what the packets of one family depend on: resource without its elements of the other, or nil for a rule of the other.
+func selectFamily(resource *holdfastv1.Resource, keepsIPv6 bool) *holdfastv1.Resource {
+	if rule := resource.GetSecurityRule(); rule != nil && (rule.IpVersion == 6) != keepsIPv6 {
 		return nil
 	}
-	isIPv6Pair := func(pair *holdfastv1.AddressPair) bool { return isIPv6(pair.Cidr) }
-	if port := resource.GetPort(); port != nil && !slices.ContainsFunc(port.Ips, isIPv6) && !slices.ContainsFunc(port.AllowedAddressPairs, isIPv6Pair) {
+	isOther := func(text string) bool { return isIPv6(text) != keepsIPv6 }
+	isOtherPair := func(pair *holdfastv1.AddressPair) bool { return isOther(pair.Cidr) }
+	port := resource.GetPort()
+	if resource.GetNetwork() == nil && resource.GetRouter() == nil && !slices.ContainsFunc(port.GetIps(), isOther) && !slices.ContainsFunc(port.GetAllowedAddressPairs(), isOtherPair) {
 		return resource // Most resources of a large run need no copy.
 	}
 	resource = resource.CloneVT()
 	switch kind := resource.Kind.(type) {
 	case *holdfastv1.Resource_Network:
-		kind.Network.Cidrs = slices.DeleteFunc(kind.Network.Cidrs, isIPv6)
-		kind.Network.Subnets = slices.DeleteFunc(kind.Network.Subnets, func(subnet *holdfastv1.Subnet) bool { return isIPv6(subnet.Cidr) })
+		kind.Network.Cidrs = slices.DeleteFunc(kind.Network.Cidrs, isOther)
+		kind.Network.Subnets = slices.DeleteFunc(kind.Network.Subnets, func(subnet *holdfastv1.Subnet) bool { return isOther(subnet.Cidr) })
 	case *holdfastv1.Resource_Port:
-		kind.Port.Ips, kind.Port.AllowedAddressPairs = slices.DeleteFunc(kind.Port.Ips, isIPv6), slices.DeleteFunc(kind.Port.AllowedAddressPairs, isIPv6Pair)
+		kind.Port.Ips, kind.Port.AllowedAddressPairs = slices.DeleteFunc(kind.Port.Ips, isOther), slices.DeleteFunc(kind.Port.AllowedAddressPairs, isOtherPair)
 	case *holdfastv1.Resource_Router:
 		router := kind.Router
-		router.Interfaces = slices.DeleteFunc(router.Interfaces, func(attachment *holdfastv1.RouterInterface) bool { return isIPv6(attachment.Ip) })
-		router.Routes = slices.DeleteFunc(router.Routes, func(route *holdfastv1.Route) bool { return isIPv6(route.Destination) })
+		router.Interfaces = slices.DeleteFunc(router.Interfaces, func(attachment *holdfastv1.RouterInterface) bool { return isOther(attachment.Ip) })
+		router.Routes = slices.DeleteFunc(router.Routes, func(route *holdfastv1.Route) bool { return isOther(route.Destination) })
 		if router.Gateway != nil {
-			router.Gateway.Ips = slices.DeleteFunc(router.Gateway.Ips, isIPv6)
+			router.Gateway.Ips = slices.DeleteFunc(router.Gateway.Ips, isOther)
 		}
 	}
 	return resource
