@@ -54,6 +54,9 @@ func TestStreamWithoutALeaderSharesMessagesUntilItIsServed(t *testing.T) {
 			}
 			return messageCount
 		}
+		require.True(t, stream.enqueue(&attempt{call: &call{}}))
+		stream.encodeDueMessage()
+		time.Sleep(time.Second) // A call that is merely slow starts no outage.
 		require.EqualValues(t, outageDuration/time.Millisecond, countMessages(outageDuration, false), "an ordinary election delays nothing")
 		require.InDelta(t, 20, countMessages(time.Second, false), 1)
 		countMessages(outageSendInterval, true)

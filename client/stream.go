@@ -2,7 +2,6 @@ package client
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -38,9 +37,9 @@ const (
 	// callBurstDuration is the burst, as the time that its calls take at busyCallRate.
 	callBurstDuration = 25 * time.Millisecond
 
-	// A stream whose calls have only waited or failed for outageDuration sends one message per outageSendInterval.
+	// A stream whose calls have only been refused, or lost their leader, for outageDuration sends one message per outageSendInterval.
 	// Each costs the controller a packet, which an overloaded link needs for the election. See journal/packet-budget.md.
-	outageDuration, outageSendInterval = 250 * time.Millisecond, 50 * time.Millisecond
+	outageDuration, outageSendInterval = 100 * time.Millisecond, 50 * time.Millisecond
 
 	// A Connect envelope is one byte of flags, a 32-bit length and a message.
 	envelopeHeaderBytes = 5
@@ -64,7 +63,7 @@ type applyStream struct {
 	queuedBytes int
 	sent        map[uint64]*attempt
 	isClosed    bool
-	// unservedSince is the time of the first message after the last result that showed a leader, or 0.
+	// unservedSince is the time of the first result after the last one that showed a leader, or 0.
 	unservedSince time.Duration
 
 	// Only Read uses the remaining fields.
@@ -185,8 +184,7 @@ func (s *applyStream) encodeDueMessage() (delay time.Duration, isClosed bool) {
 	if now < s.nextSendTime && s.isBusy(now) {
 		return s.nextSendTime - now, false
 	}
-	s.unservedSince = cmp.Or(s.unservedSince, now)
-	if delay := s.lastSendTime + outageSendInterval - now; delay > 0 && now-s.unservedSince > outageDuration {
+	if delay := s.lastSendTime + outageSendInterval - now; delay > 0 && s.unservedSince != 0 && now-s.unservedSince > outageDuration {
 		return delay, false
 	}
 	message := append(s.message[:0], make([]byte, envelopeHeaderBytes)...)
@@ -252,6 +250,8 @@ func (s *applyStream) takeSentAttempt(callID uint64, isServed bool) *attempt {
 	endsOutage := isServed && s.unservedSince != 0 && s.lastSendTime+outageSendInterval-s.unservedSince > outageDuration
 	if isServed {
 		s.unservedSince = 0
+	} else if s.unservedSince == 0 {
+		s.unservedSince = getMonotonicTime()
 	}
 	if (len(s.sent) == 0 || endsOutage) && len(s.queued) > 0 {
 		wait.Signal(s.sendSignal)
