@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
@@ -16,6 +17,8 @@ const (
 	detectorFeatureVersion = 2
 	// detectionCheckInterval is how often those two conditions are checked.
 	detectionCheckInterval = 250 * time.Millisecond
+	// maxVerdictDelay is about twice an election on a fast network.
+	maxVerdictDelay = 8 * time.Millisecond
 )
 
 // followSuspects passes the failure detector's verdicts to the agents, until ctx ends.
@@ -28,8 +31,22 @@ func (c *controller) followSuspects(ctx context.Context) {
 			isStalled := suspect.Cause == health.CauseSilent && !suspect.IsDisconnected || suspect.Cause == health.CauseStarved
 			exported = append(exported, &protocol.Suspect{Name: suspect.Name, IsRecovering: suspect.IsRecovering, IsStalled: isStalled})
 		}
+		if slices.ContainsFunc(suspects, func(suspect health.Suspect) bool { return suspect.IsDisconnected }) {
+			c.waitForElection(ctx)
+		}
 		c.sessionServer.SetSuspects(exported, c.canDetectFailures())
 		if !wait.SleepUntilSignal(ctx, detectionCheckInterval, changed) {
+			return
+		}
+	}
+}
+
+// waitForElection returns once a leader is known, or after maxVerdictDelay. No agent can move before, and
+// the verdicts and Hellos of hundreds would take the cores that the election needs. See journal/tail-latency.md.
+func (c *controller) waitForElection(ctx context.Context) {
+	deadline := time.Now().Add(maxVerdictDelay)
+	for leadership := c.node.GetLeadership(); leadership.Leader == "" && time.Now().Before(deadline); leadership = c.node.GetLeadership() {
+		if !wait.SleepUntilSignal(ctx, time.Until(deadline), leadership.Changed) {
 			return
 		}
 	}
