@@ -14,7 +14,7 @@ const (
 	// A batch is appended at once while fewer than maxEagerBatches are uncommitted
 	// and the last one was shorter than busyBatchLength. Otherwise it grows for up
 	// to batchInterval, because the cost is per batch. See journal/api-batching.md.
-	maxEagerBatches = 2
+	maxEagerBatches = 1
 	busyBatchLength = 16
 	batchInterval   = 2 * time.Millisecond
 	// overloadedBatchInterval applies to every batch while the leader's link is overloaded. Each costs it four packets per follower.
