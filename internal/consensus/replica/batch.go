@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	// A batch is appended at once while fewer than maxEagerBatches are uncommitted
-	// and the last one was shorter than busyBatchLength. Otherwise it grows for up
-	// to batchInterval, because the cost is per batch. See journal/api-batching.md.
-	maxEagerBatches = 1
+	// A batch is appended at once if the last one is committed and was shorter than busyBatchLength. Otherwise it
+	// grows for up to batchInterval, because the cost is per batch. See journal/api-batching.md and journal/tail-latency.md.
 	busyBatchLength = 16
 	batchInterval   = 2 * time.Millisecond
 	// overloadedBatchInterval applies to every batch while the leader's link is overloaded. Each costs it four packets per follower.
@@ -30,8 +28,8 @@ type batchState struct {
 	// changes holds membership changes, which are appended one at a time.
 	changes     []acceptedRelay
 	nextBatchAt time.Duration
-	// batchEndIndexes has the last index of the latest batches, oldest first.
-	batchEndIndexes [maxEagerBatches]uint64
+	// lastBatchEnd is the last index of the latest batch.
+	lastBatchEnd    uint64
 	lastBatchLength int
 	preconditions   preconditionState
 }
@@ -95,7 +93,7 @@ func (r *Replica) refuseBatch() {
 func (r *Replica) appendBatch() time.Duration {
 	r.advancePreconditions() // The batch must not count toward the index of a membership change.
 	wakeAt := never
-	isBusy := r.lastBatchLength >= busyBatchLength || r.state.CommitIndex < r.batchEndIndexes[0]
+	isBusy := r.lastBatchLength >= busyBatchLength || r.state.CommitIndex < r.lastBatchEnd
 	dueAt := r.nextBatchAt
 	if r.now < r.overloadedUntil {
 		isBusy, dueAt = true, dueAt-batchInterval+overloadedBatchInterval
@@ -136,10 +134,9 @@ func (r *Replica) proposeBatch() {
 	phasetrace.RecordLog(phasetrace.Proposed, r.state.LastIndex+uint64(len(entries)))
 	r.processReady()
 	r.dateBatchKeys(batch, r.state.LastIndex+1-uint64(len(entries)))
-	copy(r.batchEndIndexes[:], r.batchEndIndexes[1:])
-	r.batchEndIndexes[maxEagerBatches-1] = r.state.LastIndex
+	r.lastBatchEnd = r.state.LastIndex
 	r.nextBatchAt, r.lastBatchLength = r.now+batchInterval, len(entries)
-	// Slow commits keep maxEagerBatches in flight at any load, so short batches would always wait for the whole interval.
+	// Slow commits keep a batch in flight at any load, so short batches would always wait for the whole interval.
 	if len(entries) < busyBatchLength/2 && r.syncLatency > batchInterval {
 		r.nextBatchAt = r.now + batchInterval/2
 	}
