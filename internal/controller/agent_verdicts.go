@@ -17,7 +17,7 @@ const (
 	detectorFeatureVersion = 2
 	// detectionCheckInterval is how often those two conditions are checked.
 	detectionCheckInterval = 250 * time.Millisecond
-	// maxVerdictDelay is about twice an election on a fast network.
+	// maxVerdictDelay is about twice an election and its first commit on a fast network.
 	maxVerdictDelay = 8 * time.Millisecond
 )
 
@@ -41,14 +41,13 @@ func (c *controller) followSuspects(ctx context.Context) {
 	}
 }
 
-// waitForElection returns once a leader is known, or after maxVerdictDelay. No agent can move before, and
+// waitForElection returns once a leader has committed, or after maxVerdictDelay. No agent can move before, and
 // the verdicts and Hellos of hundreds would take the cores that the election needs. See journal/tail-latency.md.
 func (c *controller) waitForElection(ctx context.Context) {
-	deadline := time.Now().Add(maxVerdictDelay)
-	for leadership := c.node.GetLeadership(); leadership.Leader == "" && time.Now().Before(deadline); leadership = c.node.GetLeadership() {
-		if !wait.SleepUntilSignal(ctx, time.Until(deadline), leadership.Changed) {
-			return
-		}
+	if c.node.GetLeadership().Leader == "" {
+		ctx, cancel := context.WithTimeout(ctx, maxVerdictDelay)
+		defer cancel()
+		_, _ = c.node.WaitForRead(ctx) // The verdict is due after any outcome.
 	}
 }
 
