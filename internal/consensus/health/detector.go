@@ -205,8 +205,9 @@ func (d *Detector) Advance(now time.Duration, getProgress func() Progress) (dead
 
 // getNextProbeTime samples faster after a few losses. Followers exchange so few
 // segments that the loss test would otherwise take hundreds of milliseconds to decide.
+// An overloaded link explains its losses, and has no room for those probes.
 func (d *Detector) getNextProbeTime() time.Duration {
-	if score := d.self.report.LossScore; score > maxLinkLossScore-1 && score < 2*maxLinkLossScore && !d.self.isSuspected {
+	if score := d.self.report.LossScore; score > maxLinkLossScore-1 && score < 2*maxLinkLossScore && !d.self.isSuspected && !d.self.report.IsOverloaded {
 		return min(d.nextTickAt, d.probedAt+samplingInterval)
 	}
 	return d.nextTickAt
