@@ -38,3 +38,5 @@ makes that 8 s for 40,000, and a voter that connects but lags costs its agents o
 writes in [congestion-collapse.md](congestion-collapse.md), so the budget stays. With 2,000 a second the model served 40,000 agents in time, but lagging voters
 then got that rate too, above the 1,500 that `TestFleetInSearchOfMastersSparesTheVoters` allows. An agent cannot tell the two cases apart before it has connected.
 `TestVotersWithoutWeightServeFortyThousandAgentsInTime` is an expected failure.
+
+The two tests cannot both pass by a change of rate: five voters need 8,000 connections each in about 4.4 s, and the other test allows 6,000 in its first 4 s. A lagging non-voter could tell its agents that the voters are current, unless it is cut off from them. That was not built.

@@ -28,8 +28,10 @@ The figure is the greatest age of a change that some switch lacked, in seconds, 
 | The overflow needs a queue in most samples, not in all. An agent takes its master's overload for that of a standby that does not answer, probes those every 2 s, and defers dials. An overloaded leader appends every 40 ms. | 3.3; 3.3; 3.5; 6.5 |
 | Two signs of an overflow suspend the fallback to TCP. A silent master starts no search for 500 ms if a standby is connected. A client without a leader sends every 50 ms. | 3; 3; 3.3; 3.3; 4 |
 | No frequent heartbeats after those signs | 3; 3.5; 3.5; 3.5; 3.5; 4 |
+| The client waits only after refusals, because the rule above also held a caller whose calls were merely slow. One batch at a time. | 3.5; 3.5; 3.5; 4; 4.3 |
+| The detector does not probe five times as often after losses on its own overloaded link | 3.3; 3.3; 3.3; 3.5; 3.5; 4 |
 
-At 1,400 packets a second, one run of the last but one row had 4.5.
+At 1,400 packets a second, one run of the sixth row had 4.5.
 
 ## Wrong guesses
 
@@ -47,6 +49,6 @@ At 1,400 packets a second, one run of the last but one row had 4.5.
 
 ## At full size
 
-`TestSiteLossOnPacketLimitedLinksDelaysNoChange` is `--profile nalora --non-voters 5 --voter-weight 0 --scenario site-partition --link-rate 300 --packet-rate 13000 --seed 2`. One run on 32 cores had **no late change**, where three of `6331de7` had 454 to 1,324. The fault's p99 was 959 ms, and the worst change took 1,653.
+`TestSiteLossOnPacketLimitedLinksDelaysNoChange` is `--profile nalora --non-voters 5 --voter-weight 0 --scenario site-partition --link-rate 300 --packet-rate 13000 --seed 2`. One run on 32 cores, before the last two rows, had **no late change**, where three of `6331de7` had 454 to 1,324. The fault's p99 was 959 ms, and the worst change took 1,653.
 
 It still had 1,493 false failovers. Five seconds into the load, before the fault, two non-voters had lost nearly all of their agents. I take that for the verdict at a sudden start that [congestion-collapse.md](congestion-collapse.md#verdicts-and-handshakes-on-overloaded-links) describes, and did not read the logs.

@@ -44,6 +44,24 @@ On another machine, with all of the first table, two writers unless 512 sessions
 
 One pair of `agent-partition` then had an acknowledgement p99 of 54.2 against 54.0 for `b605e35`, where an earlier pair had 157 against 95, and 949 MiB against 892. I did not isolate which change ended that regression.
 
+## Fewer batches, and a quiet election
+
+Two further changes, alternately with the build before them, with backups and `--fault-count 2`. Each cell has the three runs in order. The machine lost 0.50, 0.06 and 0.11 cores before, and 0.29, 0.13 and 0.04 after.
+
+| Figure | Before | After | Due to |
+|---|---|---|---|
+| Steady | 5.3 / 19.6; 4.4 / 11.7; 4.3 / 10.9 | 5.0 / 12.1; 4.7 / 11.9; 4.4 / 10.9 | One uncommitted batch instead of two |
+| The median of `propose` | 0.27; 0.18; 0.19 | 0.74; 0.69; 0.66 | The same |
+| Cores per controller | 2.17; 2.17; 2.16 | 2.05; 2.08; 2.07 | The same |
+| Packets/s | 406,000; 421,000; 415,000 | 405,000; 410,000; 413,000 | The same |
+| The last survivor knows the new leader | 15.7; 9.9; 16.2 | 6.1; 4.6; 4.7 | The verdict on a crashed leader waits for its successor, at most 8 |
+| It knows the first commit | 16.2; 12.1; 20.5 | 17.8; 17.5; 16.0 | |
+| Last sweep | 98; 58; 52 | 61; 56; 47 | Both |
+| **Crash p99** | 36.2; 20.0; 16.4 | 21.2; 19.7; 15.2 | Both, and within the noise |
+| Peak memory of a controller, MiB | 886; 886; 864 | 895; 881; 851 | |
+
+The column of causes follows from the mechanisms, because the two were not run apart. The longer wait for a batch comes back in part, as shorter queues. The verdicts had delayed the election, and once released at its end they delayed the first commit instead. They now wait for that too, within the same 8, **which was not measured.**
+
 ## What failed
 
 - **Spinning for the lock.** I expected a convoy: a waiter that sleeps holds the turn, and nobody can take the free lock until it has a core. Spinning for 50 µs cost 0.1 cores per controller and gained nothing. Fewer writers did what it should have done: the p99 of `apply_queue` fell from 3.4 to 1.7, and that of `publish` from 2.6 to 1.6.
@@ -54,7 +72,7 @@ One pair of `agent-partition` then had an acknowledgement p99 of 54.2 against 54
 
 ## Slow disks and distances
 
-`--scale 0.05 --rate 2000 --round-trip 2ms --scenario steady`, one run each. Short batches now wait at most 1 ms, not 2, while syncs take over 2 ms. The median of `propose` fell from 1.2 to 0.6.
+`--scale 0.05 --rate 2000 --round-trip 2ms --scenario steady`, one run each. Short batches now wait at most 1 ms, not 2, while syncs take over 2 ms. The median of `propose` fell from 1.2 to 0.6. These runs precede the change to one uncommitted batch, which alters nothing while a commit outlasts two intervals.
 
 | `--sync-delay` | Target | Measured | Floor |
 |---|---|---|---|
@@ -67,7 +85,7 @@ The emulated hop of 1 ms took 1.4 to 1.7, and the sync of 2 ms took 2.9. That is
 
 | Figure | Obstacle, and the measurement that shows it |
 |---|---|
-| p99 after a crash | The steady load already uses up the 1% above 12, so any takeover exceeds it. With 200 agents on the same machine, a leader is elected after 3.9, the last agent has moved after 8.6, and the p99 is 5.8. With 4,000 those are 13 to 15, 52 to 65, and 21 to 29. The protocol has no idle round left; its hops wait for cores behind 800 moves and 2,400 closing connections. |
-| Steady p50 | The phases' medians sum to 2.8, and the total's is 4.3. Each hop has a tail of waits for a core. |
+| p99 after a crash | The steady load nearly uses up the 1% above 12, so any takeover exceeds it. Two thirds of the slowest changes wait longest in `hold`, which includes the wait for a moved agent's grant. With 200 agents on the same machine, a leader is elected after 3.9, the last agent has moved after 8.6, and the p99 is 5.8. With 4,000 those are 5 to 6, 47 to 61, and 15 to 21. The protocol has no idle round left; its hops wait for cores behind 800 moves and 2,400 closing connections. |
+| Steady p50 | The phases' medians sum to 3.2, and the total's is 4.4. Each hop has a tail of waits for a core. |
 | Packets/s | Up to 362,000 are deltas, and only a hold merges those. |
 | Cores per controller | `sendmmsg` is 28%, most of it the delivery to the fleets' sockets. No other function has 6%. A follower still allocates 18 MB/s, at no site more than 8%. |
