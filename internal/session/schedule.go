@@ -139,7 +139,7 @@ func (c *connection) recordChange() {
 	s := c.server.sender
 	switch version := c.server.store.GetVersion(); {
 	case c.transferring, c.state != stateStreaming: // The end of the transfer or the snapshot schedules c.
-	case c.subscriber.IsLarge(): // It takes longest to send and to apply, and gains nothing from further changes.
+	case c.subscriber.IsOwnQueueLarge(): // It takes longest to send and to apply, and gains nothing from further changes.
 		c.scheduleUrgently()
 	case c.changedVersion != version:
 		c.changedVersion, s.changed = version, append(s.changed, c)

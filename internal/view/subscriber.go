@@ -165,12 +165,19 @@ func (u *Subscriber) HasChanges() bool {
 // IsLarge reports whether the queue exceeds MaxSmallQueueSize.
 func (u *Subscriber) IsLarge() bool { return u.GetQueuedSize() > MaxSmallQueueSize }
 
+// IsOwnQueueLarge is IsLarge without the shared queues, so it reads no other memory than the subscriber's.
+func (u *Subscriber) IsOwnQueueLarge() bool { return u.getOwnSize() > MaxSmallQueueSize }
+
+func (u *Subscriber) getOwnSize() int {
+	if u.backlog == nil {
+		return u.queue.GetSize()
+	}
+	return u.queue.GetSize() + u.backlog.deferredSize
+}
+
 // GetQueuedSize estimates the number of bytes that TakeChanges would return.
 func (u *Subscriber) GetQueuedSize() int {
-	size := u.queue.GetSize()
-	if u.backlog != nil {
-		size += u.backlog.deferredSize
-	}
+	size := u.getOwnSize()
 	for _, shared := range u.sharedQueues {
 		blocks, _ := shared.getUnread(u)
 		size += len(blocks)
