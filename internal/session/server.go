@@ -37,8 +37,13 @@ const DefaultMessageRate = 50_000
 // handoverRate is the number of agents per second that return to a controller or leave a drained one.
 const handoverRate = 500
 
-// maxPublishDuration is the time after which Publish releases the server's lock between two publications.
-const maxPublishDuration = 2 * time.Millisecond
+// Publish releases the server's lock between two publications after publishWaitFactor times its wait for the lock,
+// within these bounds. With a fixed time, a contended lock would leave the apply loop too small a share. See journal/region.md.
+const (
+	minPublishDuration = 2 * time.Millisecond
+	maxPublishDuration = 12 * time.Millisecond
+	publishWaitFactor  = 4
+)
 
 // Config configures a Server.
 type Config struct {
@@ -222,15 +227,13 @@ type Publication struct {
 // Publish advances the views by consecutive log entries. It takes several at
 // once, so that a replica that is behind does not wait for the lock per entry.
 func (srv *Server) Publish(publications ...Publication) {
-	srv.mutex.LockWithPriority()
+	now, holdDuration := srv.lockForPublish()
 	defer srv.mutex.Unlock()
-	now := time.Now()
 	for index, publication := range publications {
 		// Heartbeats need the lock too, and a batch of large transactions takes far longer than their interval.
-		if index > 0 && time.Since(now) > maxPublishDuration {
+		if index > 0 && time.Since(now) > holdDuration {
 			srv.mutex.Unlock()
-			srv.mutex.LockWithPriority()
-			now = time.Now()
+			now, holdDuration = srv.lockForPublish()
 		}
 		if srv.store == nil {
 			srv.clusterID = srv.config.GetClusterID()
@@ -248,6 +251,14 @@ func (srv *Server) Publish(publications ...Publication) {
 		srv.versions = srv.versions.recordVersion(publication.Version, now)
 	}
 	srv.recordPublication(now)
+}
+
+// lockForPublish acquires Server.mutex, and returns the time of that and how long Publish may hold it.
+func (srv *Server) lockForPublish() (now time.Time, holdDuration time.Duration) {
+	start := time.Now()
+	srv.mutex.LockWithPriority()
+	now = time.Now()
+	return now, min(max(publishWaitFactor*now.Sub(start), minPublishDuration), maxPublishDuration)
 }
 
 // GetCPUPressure is egress.Pacer.GetCPUPressure. It takes no lock.

@@ -20,9 +20,9 @@ const (
 	maxGroupSize  = 16
 	maxGroupBytes = 16 << 10
 	// pipelineDepth is the number of groups that are between preparation and publication.
-	pipelineDepth = 32
+	pipelineDepth = 64
 	// maxPublishedGroups bounds how long Apply holds the session server's lock.
-	maxPublishedGroups = 12
+	maxPublishedGroups = 28
 )
 
 // entryGroup carries consecutive entries through three stages: prepare, execute and publish.
