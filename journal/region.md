@@ -4,7 +4,7 @@
 
 Do 160 controller vCPUs serve 20,000 agents with tenants of 50,000 ports, through the loss of a zone, and where does the time go? One machine cannot answer that: the switches' tables take about 800 GB.
 
-**Not yet.** The first full run collapsed in its first seconds, before any fault.
+**Not yet.** The only full run collapsed in its first seconds, before any fault. Two causes are fixed, and [others are open](#open).
 
 ## The workload
 
@@ -58,3 +58,22 @@ The bottleneck was one goroutine. Each change of a large tenant reaches most of 
 `BenchmarkRegionChanges`, with a delta every 250 ms, fell from 44 µs per change to 16 µs. A first version copied each subscriber's part, and took 30 µs; now the subscriber's queue refers to it.
 
 A tenant's load still counts every reader, or its changes would look narrow and not be held. One cost remains: if two tenants change the same wide partition, the lighter one's change can wait for the heavier one's interval, at most 40 ms.
+
+## The lock's share
+
+Runs 3 and 4 are slices of 3 masters and 4,000 agents, with backups. The hosts stole 4 to 6 of the 8 vCPUs of one master in run 3, and of two in run 4, so neither run gives a latency. Both were stopped. The table leaves out those masters, which all fell behind.
+
+| Run | Agents per master | Staleness at 6,000 changes/s | In the burst | Afterwards |
+|---|---|---|---|---|
+| 2 | 1,333 | 0.1 to 0.2 s | Up to 4.9 s | The agents keep moving. |
+| 3, with shared queues | 1,300 to 1,400 | 0.02 to 0.2 s | 2.3 and 3.3 s, then no answer | The agents keep moving. |
+| 4, with the changes below | 2,000 | 0.03 to 0.06 s | Up to 1.3 s | One master takes all 4,000, with a staleness of 0.1 s. Its deltas are 5 s late. |
+
+In run 3 the apply loop fell behind with `Publish` at only 39% of a core. It released the lock every 2 ms, and then followed the writers and the transfers. It now holds the lock for four times its wait, at most 12 ms, and takes up to 448 changes at once. Its effect at ten times Nalora was not measured. Also, each new reader of a shared queue summed the sizes of all its queues, which was a fifth of `Publish`.
+
+## Open
+
+1. **The deltas of agents that lag.** Above 16 KB a delta is a transfer, and each is sorted and compacted by itself. In run 4 that took 1.6 cores, in a few turns. A longer wait makes each delta larger, so the backlog stayed at 5 s. The agents have nearly the same changes, so compact each shared queue once.
+2. **When all masters lag, moving agents makes it worse.** In runs 1 to 3 they left one stale master for the next, and the handshakes and snapshots kept all of them behind.
+3. **Admission does not see a master that falls behind.** The leader has no agents, and committed the whole burst while the masters were seconds behind.
+4. **The loss and the return of a zone** have been measured only at `--scale 0.05` and below.

@@ -73,3 +73,14 @@ These machines fault every new page in their host, which is my guess at the diff
 | Restore, and 720,000 later changes | 14.6 s, of which 9 s are the replay at 12.5 µs each | 4.3 s, from 107 MiB of increments |
 
 The benchmark leaves out the start of the process, the log, and the changes after the last increment.
+
+On separate machines with 8 vCPUs (`b34a40c`, one run), all eight controllers lost power after about 700,000 changes of the profile `region`, which has 1.1 million ports and a checkpoint of 350 MB. They started with an empty page cache, and without load or agents:
+
+| | Time from the start of the process |
+|---|---|
+| The log is open and the checkpoint verified | 1.0 to 2.1 s |
+| A leader is elected | 1.7 s |
+| Five controllers are current, after a restore of 3.1 to 4.3 s with 11 to 22 increments | 4.3, 4.6, 5.2, 6.0 and 6.1 s; the last is the leader |
+| Three that had been cut off, and lacked 390,000 changes, are current | 17.5 s |
+
+**The target of 5 s is missed by 1 s,** and by more for a member that must catch up from the log. No write was timed, and the restart of a process at ten times Nalora was not measured again. The next step is to start the restore before the log is open.
