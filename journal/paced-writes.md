@@ -49,7 +49,7 @@ I rejected `revalidator/pause` from its source. It would let every bundle throug
 
 **The target of 50 ms is met for first packets, and not for cached streams.** The revalidators visit the megaflows in the order of a hash, so a stream waits for half a round on average, and for the same share in every trial of one run. A round is 170 to 300 ms of CPU time on two threads. Only cheaper translations or more threads shorten it. Deleting the megaflow directly needs a dump of the cache, and leaves a key that blocks its replacement.
 
-On the kernel datapath in QEMU, with 2,000 megaflows, 61 changes in 2.1 s caused 8 revalidations, and a single packet got its held rule, member, neighbor and location.
+On the kernel datapath in QEMU, with 2,000 megaflows, 61 changes in 2.1 s caused 8 revalidations, and in 1.3 s 6, and a single packet got its held rule, member, neighbor and location.
 
 ## Left open
 
