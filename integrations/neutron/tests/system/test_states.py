@@ -50,13 +50,15 @@ def test_unsupported_rules_and_ports(neutron, project):
 
 def test_unsupported_routers(cloud, neutron, project):
     gateway = {"network_id": cloud.external_network["id"]}
-    two_addresses = gateway | {"external_fixed_ips": [{"ip_address": "198.51.100.240"}, {"ip_address": "198.51.100.241"}]}
+    [external_subnet] = neutron.list_resources("subnet", **gateway)
+    two_addresses = gateway | {"external_fixed_ips": [{"subnet_id": external_subnet["id"]}] * 2}
+    port_count = len(neutron.list_resources("port", **gateway))
     assert_refused("external_fixed_ips", project.create_resource, "router", external_gateway_info=two_addresses)
     assert neutron.list_resources("router", project_id=project.id) == []
     router, second_router = project.create_resource("router", external_gateway_info=gateway), project.create_resource("router")
     assert_refused("external_fixed_ips", neutron.update_resource, "router", router, external_gateway_info=two_addresses)
     assert neutron.get_resource("router", router)["external_gateway_info"] == router["external_gateway_info"]
-    assert neutron.list_resources("port", fixed_ips="ip_address=198.51.100.240") == []
+    assert len(neutron.list_resources("port", **gateway)) == port_count + 1
 
     subnet = project.create_subnet("10.0.1.0/24", enable_dhcp=False)
     project.add_interface(router, subnet_id=subnet["id"])
