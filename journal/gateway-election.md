@@ -42,7 +42,7 @@ Three hypervisors, their agents and three controllers shared 2 cores. The time r
 | It returns with an empty switch, until that has its flows | 1.4, 1.6, 1.5 |
 | Until it has taken all gateways back, after its hold-down of 3 s | 5.3, 5.6, 5.4 |
 
-During the large transaction, a stream through the existing gateway lost 11, 61, 102 and 0 packets. In the run whose logs were read, no gateway changed its holder. The probable cause is that the userspace datapath forwards in the thread that commits the flows.
+With an emulator and another test on the same cores, the first candidate once held all gateways only after 7.0 s. During the large transaction, a stream through the existing gateway lost 11, 61, 102 and 0 packets. In the run whose logs were read, no gateway changed its holder. The probable cause is that the userspace datapath forwards in the thread that commits the flows.
 
 ## Failures
 
