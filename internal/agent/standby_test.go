@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -60,4 +61,22 @@ func TestMasterAndStandbysAreInDifferentZones(t *testing.T) {
 		}
 		require.ElementsMatch(t, []string{"0", "1", "2"}, zones)
 	})
+}
+
+func TestLargeFleetSpreadsTheReplacementOfItsSecondStandbys(t *testing.T) {
+	const seedCount = 40
+	earlyCount := 0
+	for seed := range uint64(seedCount) {
+		m := newSteadyModel(t, seed, 5)
+		m.selector.hypervisorCount = 4000
+		m.setBehavior(1, 2, behaviorSilent)
+		m.deliverEvent(func(s *selector) { s.close(s.findStandby(func(*contact) bool { return true }), io.EOF, 0) })
+		m.runFor(2 * time.Second)
+		if len(m.dials) > 0 {
+			earlyCount++
+		}
+		m.runFor(maxSecondDialSpread + contactTimeout)
+		require.Contains(t, m.dials, m.selector.candidates[3].Name)
+	}
+	require.Less(t, earlyCount, seedCount/3)
 }

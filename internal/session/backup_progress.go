@@ -191,10 +191,11 @@ func (srv *Server) exchangeProgress(ctx context.Context) {
 // updateMasters sets the gaps of the masters that are late. It reports whether any master lags.
 func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPending bool) {
 	s := &srv.backups
-	if srv.isLinkOverloaded.Load() || srv.packetLimiter.GetSlowdown() >= maxBackupSlowdown || srv.GetSendDelay() >= backup.MaxThreshold {
+	if srv.isLinkOverloaded.Load() || srv.packetLimiter.GetSlowdown() >= maxBackupSlowdown {
 		s.congestedAt = now
 	}
-	hasCapacity := now.Sub(s.congestedAt) > congestionHoldDown
+	// The send delay has no hold-down, because each stall of this process raises it once.
+	hasCapacity := now.Sub(s.congestedAt) > congestionHoldDown && srv.GetSendDelay() < backup.MaxThreshold
 	s.lacksCapacity.Store(!hasCapacity)
 	threshold, masters, lateCount := max(time.Duration(s.threshold.Load()), backup.MinThreshold), make([]*backup.Master, 0, 64), 0
 	for name, value := range s.masters.Range {

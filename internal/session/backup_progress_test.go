@@ -1,0 +1,26 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/session/backup"
+)
+
+// A controller that resumes after a stall has a long send delay for one scan.
+func TestBackupSendsAsSoonAsItsOwnDeltasAreInTime(t *testing.T) {
+	srv, start, master := newTestServer(), time.Now(), &backedUpMaster{}
+	srv.backups.masters.Store("other", master)
+	master.RecordReport(1, start)
+	var sent backup.Timeline
+	sent.RecordVersion(2, start)
+
+	srv.sender.sendDelay.Store(int64(2 * backup.MaxThreshold))
+	srv.updateMasters(&sent, start.Add(10*time.Millisecond))
+	require.Nil(t, master.gap.Load())
+	srv.sender.sendDelay.Store(0)
+	srv.updateMasters(&sent, start.Add(12*time.Millisecond))
+	require.Equal(t, &gap{sentVersion: 1}, master.gap.Load())
+}
