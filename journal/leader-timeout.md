@@ -39,6 +39,6 @@ On one 32-core virtual machine at `nalora`, in ms:
 
 ## Open
 
-- The agents of a frozen leader still wait for the verdict, so the p99 of a change gains less than that of its acknowledgement. [two-sources.md](two-sources.md) has that part.
+- The agents of a frozen leader depend on their [backups](passive-backups.md) until the verdict.
 - Under load the leader sends every millisecond, so a follower need not wait until a probe is due. That would save about 4 ms, and tolerate less jitter. It was not tried.
 - Slow disks and long round trips were only simulated.

@@ -15,8 +15,8 @@ The [first backups](two-sources.md) raised a quiet cluster's p99 from 16 to 41. 
 | A master is compared with what the backup has sent, not with what it has published. One that still reports gets 10 more. | A wide change delays all controllers at once | With the first two rows, a quiet p99 of 16.9 against 11.5 |
 | No tail loss probe for a duplicate; 14,000 packets/s; a twelfth of the time for each master; nothing within 1 s of own congestion | The collapse on sixteen machines, below | The median fleet machine's p99 fell from 508 and 628 to 51. |
 | The threshold also follows the 99.5th percentile of the silences | Noisy hosts kept the budget exhausted | Duplicates fell from 9.1% to 7.7% of the deltas' bytes, on other hosts' noise |
-| No budget for a single master that lags by 25 | The budget left a starved host uncovered | See the last series |
-| A `Hello` without partitions, and the subscriber is activated | No list, no inventory and no traversal | With the first three rows, a crash p99 of 21.5 against 28.9 |
+| No budget for a single master that lags by 25 | The budget left a starved host uncovered | Not shown: see runs 7 and 8 |
+| A `Hello` without partitions, and the subscriber is activated | No list, no inventory and no traversal | With the first three rows and the second standbys' delay, a crash p99 of 21.5 against 28.9 |
 | Second standbys are replaced within 10 s, and datagram paths start at 400 a second | 2,400 handshakes fell into the first second after a crash | Not measured alone |
 
 Rejected by reasoning:
@@ -38,6 +38,28 @@ With two backups, 145 of the 173 slowest steady changes met a collection in a fl
 
 I kept two backups. A passive subscription costs little, the second sends only while the first is late too, and without it a quarter of a lost site's agents have no source until the verdict.
 
+## The result on one machine
+
+32 cores, one run each, all of one build, with 0.06 to 0.8 stolen cores. None had a violation, a redundant write, a false election or a false failover.
+
+| Figure | Target | Backups | None |
+|---|---|---|---|
+| Steady | No slower | 5.7 / 16.5 | 5.4 / 18.6 |
+| Duplicates, of the deltas' bytes; cores per controller; packets/s | | 1.0%; 2.29; 413,000 | 0; 2.17; 403,000 |
+| p99 after the leader's crash | 12 | 18.2 | 20.8 |
+| Its first commit; the last grant; the last sweep | 25 for the sweep | 18; 28; 31 | 19; 46; 52 |
+| `site-loss --outage 2s`: fault p99 | 40 | 33 | |
+| `stalls`: p99; acknowledgement p99; agents moved | 25; 0 moved | 74; 12.7; 0 | |
+| `snapshot-storm`: last sweep | 1,500 | 1,455; 1,464 | |
+
+- **A takeover now costs one commit,** and the slowest changes no longer gather on one survivor: 22 to 28 of 100 on each, against up to 68. What remains is the election, 16 of the 31.
+- **In `stalls` the slowest changes had no backup:** they waited 64 for their master to learn of the commit. By reading the code, a backup's own stall raised its send delay, which stopped it for a second, while its second backup saw it in time. That hold-down is removed. At `--scale 0.03 --rate 500` on six busy cores the p99 was 36 and 23 before, and 14 and 24 after, when the tail was in the client's calls. **It has not been measured at full size.**
+- `--fairness` exceeded my time limit with and without backups, so it is not compared. Neither pause was run, and `--backup-policy fixed` was not run again.
+
+### The snapshot storm
+
+`b605e35` took 957. I guessed that deltas sent at once take the lock and the threads from the snapshots, and limited a session to one delta in 40 while 64 snapshots wait. At three tenths of the size on six cores, the last sweep fell from 1,089 and 1,116 to 708 and 871, but only the slower runs had killed the leader. At full size it was 1,455 with the limit and 1,464 without, so I dropped it. The cause is still unknown. The survivor grants the last epoch at 209, and then encodes a snapshot each 1.5. Under 8 to 11 stolen cores the gap was wider, 4,088 against 1,549, and no controller used over two cores, which suggests waits within a transfer's turn.
+
 ## Sixteen machines
 
 The question was whether backups bring the median fleet machine within three times the floor of the same run. Five controllers had 8 vCPUs each, ten fleets 5, and the driver 8, on shared hosts whose network is a tunnel on each machine's own cores. A controller sends about 75,000 packets/s there, and drops packets from about 100,000. Each run had 80 s of load, two crashes and one pause of the leader.
@@ -50,8 +72,12 @@ The question was whether backups bring the median fleet machine within three tim
 | 4 | Paced, with a budget | 13.4 / 51 | 13.9 | 110 | 0 | 870 | 2.4 |
 | 5 | Also the silences | 20 / 144 | 17.9 | 144 | 0 | 790 | 3.6, for 40 s |
 | 6 | None | 11.5 / 32 | 9.8 | 44 | 0 | 0 | 1.6 |
+| 7 | Also a single slow master; other hosts | 30 / 1,127 | 37 | 2,939 | 15 | 5,000 | 3.4 to 4.7, on four of five |
+| 8 | None; the hosts of run 7 | 22 / 3,035 | 27 | 1,259 | 1,196 | 1,900 | 5.3, on one |
 
-No run had a violation or a redundant write.
+No run had a redundant write. **Run 7 had one late change,** of 6.9 s, and the others no violation. In runs 1, 3, 4 and 5 the agents stayed after a crash, as described below.
+
+**The target is missed, and these runs show no gain from backups.** The best are 2 and 6, at 3.4 and 3.3 times the floor. Run 4 has 3.7 times. The hosts changed more between two runs than the builds did. In runs 7 and 8 a starved master lowered its rate up to 65-fold and its backlog reached seconds, mostly without a verdict, because its own load explains the delay. In run 7 most other controllers had lowered their rates too, which stops a backup. A lower weight for such a controller is not built.
 
 **Unbounded backups are a congestion collapse.** A master was late because its link had a queue. Its backups added a quarter of its packets each, over TCP, with acknowledgements and tail loss probes. Their links overflowed, so they were late too. One machine never showed this, because loopback drops nothing.
 
