@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/bench/history"
@@ -154,6 +155,8 @@ func (p *pendingViews) updateViews(batch *history.Batch) (allowance int64) {
 			allowance += max(view.budget, 0)
 			p.recordArrivals(view, batch)
 			delete(p.views, id)
+			// A restarted agent numbers its views from 1 again.
+			maps.DeleteFunc(p.byPartition, func(_ entry.PartitionID, viewID uint32) bool { return viewID == id })
 		}
 	}
 	for _, opened := range batch.Opened {

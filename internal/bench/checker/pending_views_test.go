@@ -125,6 +125,17 @@ func TestSlicedViewsAreExact(t *testing.T) {
 	require.Greater(t, sliceCount, 1000)
 }
 
+// A restarted agent numbers its views from 1 again, and a new view must not inherit the partitions of a closed one.
+func TestReusedViewIDsAreNoViolation(t *testing.T) {
+	t.Parallel()
+	s := runSlicedAgents(t, 1, func(a *slicedAgent, _ *slicing.Write) {
+		if !a.scheduler.IsPending() {
+			a.scheduler = slicing.Scheduler{SliceSize: a.scheduler.SliceSize}
+		}
+	})
+	assertViolations(t, Check(s.buildRun(), Options{}))
+}
+
 // findInactivePort returns the entry.PortNetwork of a port that waits for a slice.
 func (a *slicedAgent) findInactivePort() (entry.Record, bool) {
 	for _, record := range a.records {
