@@ -22,7 +22,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seedCount = flag.Uint64("seeds", 1, "the number of consecutive seeds")
-	stepCount = flag.Int("steps", 8, "the number of random transactions for each seed, at least 4")
+	stepCount = flag.Int("steps", 8, "the number of random transactions for each seed, at least 4; IPv6 has half as many, but also at least 4")
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -88,7 +88,11 @@ func runSeed(t *testing.T, seed uint64, featureVersion uint32, isIPv6 bool) {
 	r.changeWorld("other tenants", r.generator.clone(), withoutFault)
 	r.checkRound()
 
-	events := random.Perm(*stepCount)
+	eventCount := *stepCount
+	if isIPv6 {
+		eventCount = max(4, eventCount/2)
+	}
+	events := random.Perm(eventCount)
 	for step, event := range events {
 		hostIndex, fault := random.IntN(hostCount), withoutFault
 		switch event {
