@@ -50,3 +50,7 @@ The watch changes to the history only when it needs at most a quarter of it, or 
 The controller's peak grew from 7.8 to 12.7 GB during both. That includes three minutes of outcomes and the collector's headroom; the snapshots' part was not separated.
 
 At `--scale 10 --rate 20000 --controllers 3` on 16 cores, `get all -o json` took 72 s and 230 MiB for 5.4 million resources. The run ended before its watch had listed.
+
+## At 20,000 changes a second
+
+In one run at `nalora-10x` with 20,000 changes/s offered, on 16 cores, `get all --watch -o json` printed its listing of 1,658 MB after 66 s. Differences of 296, 46 and 52 MB followed within 18 s. The run was stopped 5 s later, so it does not show that the watch then stays current.

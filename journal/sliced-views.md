@@ -57,6 +57,10 @@ The earlier figures are from other machines, so only large differences count.
 
 On one real Open vSwitch and three busy cores, a tenant of 50,000 ports entered beside other tenants' changes. Their worst delay was 156 ms and their p99 85, against 1,706 and 1,622 for `887f071`, in one run each.
 
+On 32 cores, with three real switches and `--agent-fraction 0.02`, other tenants' worst delay on Open vSwitch was 88 ms in one run, and their p99 23. That tenant started 10,000 ports in transactions of 100.
+
+**The staggering has no measured gain.** The one run of `churn` with it had 5.1 / 36, mostly in `receive` and `write`. That build also had backups, and the host took 1.9 cores, so the cause is unknown. Raising `minStaggeredInterval` turns it off for a comparison.
+
 ## What stands in the way
 
 - **A view is still transferred and decoded in order** with other tenants' deltas: about 3 ms for 30,000 entries and 15 ms for 150,000, and the link's time. Slices in the protocol would need digests of partial views.

@@ -37,3 +37,5 @@ The allowance now also grows, by 6% per sample, while the pressure is below 5. `
 The limit of 75% was a second trap: it capped the heavy rate below the offered rate, so a tenant that the stall had queued never caught up. The loop is now short at 95%, and above 75% the heavy rate grows by 1% per sample.
 
 **Part of the backlog is the benchmark's.** Six ports each get 0.3% of the changes, in order. At 50,000/s that is one every 6.7 ms, which is less than an acknowledgement takes at that load. Their queues grow by about 700 changes a second in all, whatever the cluster's capacity.
+
+**The target is still not shown.** On 32 cores, `f4519a6` held 49,000 to 49,500 a second for 90 s. A later build, with backups, ran on 16 cores beside a `nalora-10x` benchmark on the other 16. Its intervals of 20 s had 49,000, 49,100, 49,200, 46,700, 43,600, 43,900 and 38,800. That decline began while the neighbor was at its busiest, and was not profiled.

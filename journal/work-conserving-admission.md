@@ -91,3 +91,7 @@ A pair on 16 busy cores each, before this change, had a p99 of 95, and 74 for `b
 - **`churn` and `both`** are limited by the size of the tenant's view and not by its rate: see [sliced-views.md](sliced-views.md#what-stands-in-the-way). Admission delays nothing in the former, and cannot divide the latter's atomic transaction.
 - **A flood's first 40 ms** start 10,000 goroutines in the benchmark's own process, on the other tenants' client. With constant rates, 187 to 196 of the slowest 199 changes were last in `schedule` or `client`.
 - A controller without sessions knows only the median of the others' 90th percentiles, once a second.
+
+## Faster growth while the delivery is idle
+
+The commit "Let wide work grow quickly while the delivery is idle" passes `TestFastLargeTenantIsNotDelayedAtItsStart`, and the next commit removes it. Beside `flood`, in one run on 32 cores, other tenants' p99 was 92 ms with it, and 82 of the slowest 100 changes were last in `receive` or `write`. A run without it had 75 ms, mostly in `client`, but on an earlier build without backups. Alternating runs of one build would decide it.
