@@ -54,7 +54,8 @@ I kept two backups. A passive subscription costs little, the second sends only w
 
 - **A takeover now costs one commit,** and the slowest changes no longer gather on one survivor: 22 to 28 of 100 on each, against up to 68. What remains is the election, 16 of the 31.
 - **In `stalls` the slowest changes had no backup:** they waited 64 for their master to learn of the commit. By reading the code, a backup's own stall raised its send delay, which stopped it for a second, while its second backup saw it in time. That hold-down is removed. At `--scale 0.03 --rate 500` on six busy cores the p99 was 36 and 23 before, and 14 and 24 after, when the tail was in the client's calls. **It has not been measured at full size.**
-- `--fairness` exceeded my time limit with and without backups, so it is not compared. Neither pause was run, and `--backup-policy fixed` was not run again.
+- **`--fairness` is compared only at a tenth of the size,** with 200 agents and 400 changes/s on six busy cores; at full size both runs exceeded my time limit. With a budget of 16 MiB/s for large deltas, the backups sent four times the masters' large deltas, because they do not pack them, and the p99 was 1,391 and 1,568 against 793 and 1,513. With 512 KiB/s they send a quarter, and it was 1,132 and 1,292 against 1,135 and 1,489. The table above precedes that change.
+- Neither pause was run, and `--backup-policy fixed` was not run again.
 
 ### The snapshot storm
 

@@ -23,10 +23,10 @@ const (
 	maxEarlierHistoryCount = 64
 	// A delta repeats the master's last changes only if it then has at most maxOverlappingSize bytes.
 	maxOverlappingSize = 2 << 10
-	// maxBackupDeltaSize fits one frame.
-	maxBackupDeltaSize = 768 << 10
+	// A larger delta than maxBackupDeltaSize is left to the master, which packs it.
+	maxBackupDeltaSize = 256 << 10
 	// largeBackupRate bounds the bytes per second of the large deltas. A large change to many views would cost each backup as much as the masters.
-	largeBackupRate, largeBackupBurst = 16 << 20, 4 << 20
+	largeBackupRate, largeBackupBurst = 512 << 10, maxBackupDeltaSize
 	// backupPacketRate is a fifth of what a controller sends at peak load. A wide change of one master fits the burst.
 	backupPacketRate, backupPacketBurst = 14_000, 256
 	// A write to a TLS connection takes 15 µs or more, so writeConcurrently gives each goroutine at least minWriteCount of them.
