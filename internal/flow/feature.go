@@ -53,7 +53,7 @@ var features = []*feature{
 	&ownAnnouncementFeature,
 	&priorityTagFeature, &dhcpServerIPFeature,
 	&interfaceMarkFeature,
-	&commitCopyFeature, &shortPathFeature, &markConjunctionFeature,
+	&commitCopyFeature, &shortPathFeature,
 	&unfilteredTrackingFeature,
 	&gatewayFeature, &localGatewayFeature, &virtualFloatingIPFeature,
 	&peerOwnerFeature,

@@ -17,7 +17,7 @@ const (
 // matchTenantKnown holds from the lookup of owners until TableDirection, if that lookup has also set RegisterTenant.
 var matchTenantKnown = matchMasked(RegisterLookup, lookupTenant, 1<<32-1-32)
 
-// shortPathFeature halves the lookups of most packets, and with them the time to revalidate their cached flows. One lookup of
+// shortPathFeature spares most packets a third of their lookups, and their cached flows a fifth of the time to revalidate. One lookup of
 // the remote address finds its owner and its tenant. ICMP errors, and the ports of provider networks and of other tenants'
 // networks, still take the flows of feature version 4. See journal/cheaper-pipeline.md.
 var shortPathFeature = feature{

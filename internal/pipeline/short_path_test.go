@@ -18,7 +18,7 @@ import (
 )
 
 // costOptions change what a packet costs, and never what happens to it.
-const costOptions = entry.OptionCopiesCommitted | entry.OptionShortPath | entry.OptionMarksConjoined
+const costOptions = entry.OptionCopiesCommitted | entry.OptionShortPath
 
 func compileWithOptions(records []entry.Record, options entry.PipelineOptions) []flow.Flow {
 	records = slices.Clone(records)
