@@ -192,6 +192,12 @@ func (m *machine) startStream(t *testing.T, destination *machine) (stop func() s
 		require.NoError(t, receiver.SetReadDeadline(time.Now().Add(time.Second)))
 		receiving.Wait()
 		result.lostCount = result.sentCount - len(received)
+		for index := range result.sentCount {
+			if !received[uint64(index)] {
+				t.Logf("packet %d of %d is the first that the stream has lost", index, result.sentCount)
+				break
+			}
+		}
 		return result
 	}
 }
