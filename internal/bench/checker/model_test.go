@@ -34,6 +34,9 @@ func TestFanOutMatchesRecompilation(t *testing.T) {
 				case 8*seed + 60:
 					generator.RaiseFeatureVersion(intent.FeatureVersion4)
 					s.raiseFeatureVersion(intent.FeatureVersion4)
+				case 8*seed + 100:
+					generator.RaiseFeatureVersion(intent.FeatureVersion5)
+					s.raiseFeatureVersion(intent.FeatureVersion5)
 				default:
 					s.apply(false, generator.GenerateValidRequest().Operations...)
 				}

@@ -176,7 +176,8 @@ func (r *reachability) forwardPacket(sender *holdfastv1.Port, packet trace.Packe
 
 // routePacket returns the network, the next hop and the prefix length for destination. The network is "" if there is no route.
 func (r *reachability) routePacket(router *holdfastv1.Router, destination entry.IP) (network string, nextHop entry.IP, longest int) {
-	if destination.Addr().IsMulticast() || destination == 1<<32-1 {
+	isLocal := destination>>24 == 0 || destination.Addr().IsLoopback() || destination.Addr().IsLinkLocalUnicast()
+	if destination.Addr().IsMulticast() || destination == 1<<32-1 || isLocal && r.featureVersion >= intent.FeatureVersion5 {
 		return "", 0, 32
 	}
 	nextHop = destination
