@@ -195,7 +195,7 @@ func (e *Elector) isQueued(current *state, tunnelIP entry.IP) bool {
 
 func (e *Elector) claimGateway(current *state) {
 	e.setHolder(current, e.tunnelIP, max(current.term, current.Generation<<termCounterWidth)+1)
-	current.isConfirmed, current.hasForeignHolder = true, false
+	current.isConfirmed, current.hasForeignHolder, current.probeCount = true, false, 0
 	e.restartAnnouncements(current)
 }
 
@@ -270,7 +270,8 @@ func (e *Elector) applyReport(current *state, sender entry.IP, received report) 
 	case current.holder == 0:
 		current.term = max(current.term, received.Term)
 	}
-	if current.round != nil {
+	// A holder that has resumed still gets the questions that preceded its successor's claim.
+	if current.round != nil && (received.Flags&flagQuestion == 0 || current.holder != e.tunnelIP) {
 		current.round.answers[sender] = received
 	}
 	e.advanceElection(current)

@@ -183,7 +183,7 @@ func (e *Elector) checkStall(now time.Time) {
 	e.lastTick, e.holdDownEnd = now, e.tickCount+holdDownAge
 	for _, current := range e.states {
 		if len(current.Candidates) > 1 {
-			current.isConfirmed, current.round = false, nil
+			current.isConfirmed, current.round, current.probeCount = false, nil, 0
 		} else if len(current.Former) > 0 {
 			current.announcementAge = -1 // A former candidate with an outdated list may have announced the address.
 		}
