@@ -6,12 +6,18 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 
 - [A deleted rule that stays in the datapath cache](megaflow-bug.md)
 - [A fleet's cost per packet](fleet-cost.md)
+- [A floating IP that follows a virtual IP](virtual-floating-ips.md)
+- [A large view enters a switch in slices](sliced-views.md)
+- [A public network whose size does not reach every switch](public-addresses.md)
+- [A region, and the loss of a zone](region.md)
 - [A takeover without serial steps in the session server](concurrent-subscriptions.md)
 - [Admission that follows measured resources](work-conserving-admission.md)
 - [An audit record for every acknowledged write](audit-before-answer.md)
 - [An interface got the flows of a former port](interface-marks.md)
 - [Audit records come from the log](audit-from-the-log.md)
+- [Backups that cost little while their master is in time](passive-backups.md)
 - [Backups: more than one source for each delta](two-sources.md)
+- [Bandwidth limits are OpenFlow meters](bandwidth-limits.md)
 - [Batching Apply calls](api-batching.md)
 - [Bounded reads, bodies and connections](bounded-reads.md)
 - [Cascading replication](cascading-replication.md)
@@ -34,6 +40,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Failure detection among the controllers](failure-detection.md)
 - [Fair admission](fair-admission.md)
 - [Fast election](fast-election.md)
+- [Fewer passes and lookups for a packet](cheaper-pipeline.md)
 - [Flow pipeline and in-memory switch](flow-pipeline.md)
 - [Flows that depend on the feature version, and tunnel input](tunnel-peers.md)
 - [Garbage collector settings of the controller](controller-gc.md)
@@ -41,7 +48,9 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [How an agent chooses and leaves a controller](controller-selection.md)
 - [How the state machine stores intent](intent-storage.md)
 - [Huge pages](huge-pages.md)
+- [Instance metadata](metadata.md)
 - [Intent files and the speed of the operator commands](intent-files.md)
+- [IPv6](ipv6.md)
 - [Large transactions](large-transactions.md)
 - [Live migration and shared networks](live-migration.md)
 - [Loss per path](loss-per-path.md)
@@ -50,6 +59,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [No cliff in the sustained rate](sustained-rate.md)
 - [Numbers across incarnations](incarnation-numbers.md)
 - [One outcome per request](one-outcome-per-request.md)
+- [One packet budget](packet-budget.md)
 - [One sync per commit](one-sync-per-commit.md)
 - [One table of the switches](switch-table.md)
 - [Outcomes and cost of Apply](api-outcomes.md)
@@ -64,6 +74,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Resuming without a leader, with any number of old disks](recovery-evidence.md)
 - [Room in the formats, without changing an entry or a flow](room-in-the-formats.md)
 - [Send at once](send-at-once.md)
+- [Sharing between tenants](sharing.md)
 - [Sharing the conntrack table](connection-limits.md)
 - [Snapshot encodings](snapshots.md)
 - [Speed work that was left out](abandoned-speed-work.md)
@@ -77,6 +88,8 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [The egress budget](egress-budget.md)
 - [The Neutron driver](neutron-driver.md)
 - [The schedule of the tests](test-schedule.md)
+- [The single sync under real power cuts](power-cuts.md)
+- [The tail after the hold was gone](tail-latency.md)
 - [The view store](view-store.md)
 - [Transaction budgets and quotas](transaction-budgets.md)
 - [Transaction semantics that the interface leaves open](intent-semantics.md)
@@ -88,13 +101,14 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [What a checkpoint costs the changes](checkpoint-latency.md)
 - [What the agent maintains besides flows, and how it reports the rest](switch-maintenance.md)
 - [Where the Open vSwitch fence lives](open-vswitch-fence.md)
+- [Who holds a gateway](gateway-election.md)
 - [Workload shape](workload.md)
+- [Writes that follow the cost of a revalidation](paced-writes.md)
 - [Zones, and an agent that loses its master and its standby](zones.md)
 
 ## Measurements
 
 - [20,000 changes per second on one machine](high-rates.md)
-- [A region, and the loss of a zone](region.md)
 - [Costs of single components](component-costs.md)
 - [Fifty chaos seeds, and the one-hour soak](chaos-and-soak.md)
 - [Figures of earlier commits](earlier-figures.md)
@@ -301,6 +315,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [The status page says what it knows](status-page-gaps.md)
 - [The test of Diff's allocations failed by chance under the race detector](diff-allocation-test.md)
 - [The warning about a client's certificate outlasted its renewal](renewed-client-certificate.md)
+- [Trials of the backups](backup-trials.md)
 - [Two blank remotes in a JSON request](blank-remote.md)
 - [Two bugs in state that Open vSwitch keeps or loses](switch-state-without-a-remedy.md)
 - [Two histories with the same term were taken for one](reused-terms.md)

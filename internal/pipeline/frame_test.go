@@ -40,7 +40,7 @@ func setChecksum(data []byte, offset int, pseudoHeader []byte) []byte {
 func encodeFrame(packet trace.Packet, isReply bool) []byte {
 	frame := encodeFields(packet.DestinationMAC, packet.SourceMAC)
 	if packet.HasVLAN {
-		frame = encodeFields(frame, uint16(0x8100), uint16(5))
+		frame = encodeFields(frame, uint16(0x8100), packet.VLANID)
 	}
 	if packet.EthType == flow.EthTypeARP {
 		return encodeFields(frame, packet.EthType, []uint16{1, flow.EthTypeIPv4, 0x0604, packet.ARPOperation},

@@ -91,6 +91,10 @@ func testPortSecurity(f *fabric) {
 			modify(&modified)
 			requireRejected(modified)
 		}
+		if f.featureVersion < intent.FeatureVersion5 {
+			packet.HasVLAN = true // With the ID 0.
+			requireRejected(packet)
+		}
 	}
 	wrongSender, reply := request, request
 	wrongSender.ARPSenderMAC, reply.ARPOperation = peer.getMAC(), flow.ARPReply

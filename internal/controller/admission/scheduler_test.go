@@ -372,12 +372,14 @@ func TestTenantPaysForItsExecutedCostAndNotItsEstimate(t *testing.T) {
 }
 
 func TestFloodWithALowEstimateLeavesOthersTheirLatency(t *testing.T) {
-	c := runCluster(t, 3, 20*time.Second, func(c *testCluster) {
-		c.executedCosts = map[uint32]Cost{1: {OperationCount: 500}}
-		c.startLightLoad()
-		c.startFlood(1, 1, 8, smallCost)
-	})
-	assert.Less(t, c.maxLatency[lightTenant], 20*time.Millisecond)
+	for name, executed := range map[string]Cost{"operations": {OperationCount: 500}, "entries": {OperationCount: 1, EntryCount: 390 * entriesPerWork}} {
+		c := runCluster(t, 3, 20*time.Second, func(c *testCluster) {
+			c.executedCosts = map[uint32]Cost{1: executed}
+			c.startLightLoad()
+			c.startFlood(1, 1, 8, smallCost)
+		})
+		assert.Less(t, c.maxLatency[lightTenant], 20*time.Millisecond, name)
+	}
 }
 
 func TestFloodsOfSeveralTenantsShareOneRate(t *testing.T) {

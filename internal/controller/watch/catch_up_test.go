@@ -27,23 +27,17 @@ func (p *pinCounter) pinCurrent() *watch.Pin {
 	return p.NewPin(p.state.ShareSnapshot(), func() { p.shareCount.Add(-1) })
 }
 
-// applyDifference is applyChanges for a coalesced transaction, each of whose changes must have an effect.
-func (s resourceSet) applyDifference(t *testing.T, changes []*holdfastv1.ResourceChange) {
-	for index, change := range changes {
-		previous := s[change.Kind+"/"+change.Id]
-		s.applyChanges(t, changes[index:index+1])
-		require.NotEqual(t, previous, s[change.Kind+"/"+change.Id], "%v changes nothing", change)
-	}
-}
-
-// applyChanges admits an update with an equal form, as that of a rule whose group gets another tenant.
-func (s resourceSet) applyChanges(t *testing.T, changes []*holdfastv1.ResourceChange) {
+// applyChanges admits an update with an equal form only for a rule, whose group can get another tenant, and not in a coalesced transaction.
+func (s resourceSet) applyChanges(t *testing.T, changes []*holdfastv1.ResourceChange, isCoalesced bool) {
 	for _, change := range changes {
-		_, exists := s[change.Kind+"/"+change.Id]
+		previous, exists := s[change.Kind+"/"+change.Id]
 		require.Equal(t, change.Action != "create" && change.Action != "enter", exists, "%v", change)
 		delete(s, change.Kind+"/"+change.Id)
 		if change.Resource != nil {
 			s.put(change.Resource)
+		}
+		if isCoalesced || change.Kind != "security_rule" {
+			require.NotEqual(t, previous, s[change.Kind+"/"+change.Id], "%v changes nothing", change)
 		}
 	}
 }
@@ -70,7 +64,7 @@ func TestCatchUpLeadsFromACompactedVersionToTheHistory(t *testing.T) {
 			part, isDone := catchUp.Read()
 			require.False(t, isDone || part.GetIsIncomplete())
 			require.Equal(t, f.state.GetVersion(), catchUp.GetVersion())
-			mirror.applyDifference(t, part.GetChanges())
+			mirror.applyChanges(t, part.GetChanges(), true)
 			require.Equal(t, f.listAt(f.state.GetVersion(), filter, 1000), mirror, "seed %d: %+v", seed, filter)
 			for _, change := range part.GetChanges() {
 				actions[change.Action] = true
@@ -80,7 +74,7 @@ func TestCatchUpLeadsFromACompactedVersionToTheHistory(t *testing.T) {
 		require.True(t, isDone)
 		applyRequests(1)
 		for _, transaction := range f.readAll(f.feed.NewWatcher(catchUp.GetVersion(), filter)) {
-			mirror.applyChanges(t, transaction.Changes)
+			mirror.applyChanges(t, transaction.Changes, false)
 		}
 		require.Equal(t, f.listAt(f.state.GetVersion(), filter, 1000), mirror, "seed %d: %+v", seed, filter)
 		pins.Clear()
@@ -101,7 +95,7 @@ func TestLargeDifferenceSpansPartsOfOneSnapshot(t *testing.T) {
 		part, _ := catchUp.Read()
 		require.Equal(t, catchUp.GetVersion() == 0, part.IsIncomplete)
 		require.Less(t, part.SizeVT(), 128<<10)
-		mirror.applyDifference(t, part.Changes)
+		mirror.applyChanges(t, part.Changes, true)
 		f.apply(intenttest.NewRequest(intenttest.PutHypervisors(5001 + partCount)[5000:]...))
 	}
 	require.Greater(t, partCount, 1)

@@ -87,7 +87,10 @@ func (c *checker) checkWindow(probes []probe) {
 	for attempt := 1; ; attempt++ {
 		c.waitUntilIdle()
 		for _, received := range c.receiveFrames() {
-			received.frame = normalizeIPv6Frame(summarizeOffer(received.frame))
+			received.frame = summarizeOffer(received.frame)
+			if c.worlds[0].isIPv6 {
+				received.frame = normalizeIPv6Frame(received.frame)
+			}
 			delete(missing, received)
 			if c.announcements[received] || received.frame == "" {
 				continue
