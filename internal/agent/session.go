@@ -131,6 +131,7 @@ func (s *session) recordRead() {
 func (s *session) fillProbe(probe *protocol.Probe) (isAwaited bool) {
 	a := s.agent
 	isAwaited = s.isReportRequested.Swap(false) || probe.RequestsStatus
+	hasWritten := a.table.hasWritten.Load()
 	state := a.config.Switch.GetState()
 	a.mutex.Lock()
 	if probe.Nonce > s.probedNonce {
@@ -144,7 +145,7 @@ func (s *session) fillProbe(probe *protocol.Probe) (isAwaited bool) {
 	probe.Health = a.table.reportHealth() // Read after the version, so that it is at least as new.
 	probe.CertificateExpiry = a.certificate.getReportedExpiry(a.config.Credentials)
 	probe.HoldReason, probe.SwitchError = a.table.getAlarms()
-	if s.isSwept.Load() && probe.HoldReason == "" && probe.SwitchError == "" {
+	if s.isSwept.Load() && hasWritten && probe.HoldReason == "" && probe.SwitchError == "" {
 		probe.Version, probe.DeferredVersion = state.Fence.Version, a.table.pacer.getDeferredVersion(state.Fence.Version)
 	}
 	return isAwaited

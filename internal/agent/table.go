@@ -32,6 +32,8 @@ type table struct {
 	pending *write
 	// needsSynchronize means that the switch's content is unknown. It is cleared only under mutex.
 	needsSynchronize atomic.Bool
+	// hasWritten means that a write of this process has succeeded. Before that, the switch may lack slices of its version.
+	hasWritten atomic.Bool
 	// preview follows the master instead of input while the table is held.
 	preview  *reconcile.Input
 	target   vswitch.Switch

@@ -43,7 +43,7 @@ func (l *link) handleBackupDelta(payload []byte) error {
 func (a *Agent) fillSwitchReport(probe *protocol.Probe) {
 	fence := a.config.Switch.GetState().Fence
 	probe.Health = a.table.reportHealth() // Read after the version, so that it is at least as new.
-	if holdReason, switchError := a.table.getAlarms(); holdReason == "" && switchError == "" && fence.Epoch == probe.BackupEpoch {
+	if holdReason, switchError := a.table.getAlarms(); holdReason == "" && switchError == "" && a.table.hasWritten.Load() && fence.Epoch == probe.BackupEpoch {
 		probe.Version = fence.Version
 	}
 	a.mutex.Lock()

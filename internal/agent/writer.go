@@ -105,6 +105,7 @@ func (t *table) recordResult(err error) {
 	if err == nil {
 		t.fenceTime = time.Time{}
 		t.switchError.Store(nil)
+		t.hasWritten.Store(true)
 		return
 	}
 	t.needsSynchronize.Store(true)

@@ -13,6 +13,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/agent"
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -33,9 +34,15 @@ func (s slowSwitch) Apply(batch *vswitch.Batch) error {
 
 // startSlowAgent runs the agent of hv-0 with slices of 20 ms.
 func (f *fixture) startSlowAgent() slowSwitch {
+	target := slowSwitch{memory.New()}
+	f.startSlicingAgent(target)
+	return target
+}
+
+// startSlicingAgent runs an agent of hv-0 that retains no input.
+func (f *fixture) startSlicingAgent(target vswitch.Switch) (stop func()) {
 	authority, err := pki.LoadAuthority(f.Topology.GetAuthorityFiles())
 	f.requireNoError(err)
-	target := slowSwitch{memory.New()}
 	config := agent.Config{Hypervisor: "hv-0", Switch: target, SliceSize: 10, Logger: slog.New(slog.DiscardHandler)}
 	config.Credentials, err = authority.Issue(pki.Identity{Role: pki.RoleAgent, Name: config.Hypervisor})
 	f.requireNoError(err)
@@ -50,11 +57,31 @@ func (f *fixture) startSlowAgent() slowSwitch {
 		defer close(done)
 		_ = created.Run(ctx) // It ends with ctx.
 	}()
-	f.t.Cleanup(func() {
+	stop = func() {
 		cancel()
 		<-done
+	}
+	f.t.Cleanup(stop)
+	return stop
+}
+
+func putLargePort(index int, hypervisor string) *holdfastv1.Operation {
+	return intenttest.Put(&holdfastv1.Port{
+		Id: fmt.Sprint("large-", index), Network: "large", Hypervisor: hypervisor,
+		Mac: fmt.Sprintf("02:00:00:00:%02x:%02x", index>>8, index&255), Ips: []string{fmt.Sprintf("10.1.%d.%d", 1+index>>8, index&255)},
 	})
-	return target
+}
+
+// newLargeTenant has portCount ports on hv-1. It includes both hypervisors, and port-0 of another tenant.
+func newLargeTenant(portCount int) []*holdfastv1.Operation {
+	operations := []*holdfastv1.Operation{
+		putHypervisor(0), putHypervisor(1), putNetwork("shared", "10.0.0.0/24"), putPort(0),
+		intenttest.Put(&holdfastv1.Network{Id: "large", Tenant: "large", Cidrs: []string{"10.1.0.0/16"}}),
+	}
+	for index := range portCount {
+		operations = append(operations, putLargePort(index, "hv-1"))
+	}
+	return operations
 }
 
 func TestLargeViewDelaysOnlyItsOwnPort(t *testing.T) {
@@ -63,20 +90,7 @@ func TestLargeViewDelaysOnlyItsOwnPort(t *testing.T) {
 	}
 	const largePortCount, largeViewDuration = 1500, 2 * 1500 * flowWriteDuration
 	f := startFixture(t, cluster.Options{VoterCount: 3})
-	putLargePort := func(index int, hypervisor string) *holdfastv1.Operation {
-		return intenttest.Put(&holdfastv1.Port{
-			Id: fmt.Sprint("large-", index), Network: "large", Hypervisor: hypervisor,
-			Mac: fmt.Sprintf("02:00:00:00:%02x:%02x", index>>8, index&255), Ips: []string{fmt.Sprintf("10.1.%d.%d", 1+index>>8, index&255)},
-		})
-	}
-	operations := []*holdfastv1.Operation{
-		putHypervisor(0), putHypervisor(1), putNetwork("shared", "10.0.0.0/24"), putPort(0),
-		intenttest.Put(&holdfastv1.Network{Id: "large", Tenant: "large", Cidrs: []string{"10.1.0.0/16"}}),
-	}
-	for index := range largePortCount {
-		operations = append(operations, putLargePort(index, "hv-1"))
-	}
-	version, target, service := f.apply(operations...), f.startSlowAgent(), f.dial(f.Controllers[0])
+	version, target, service := f.apply(newLargeTenant(largePortCount)...), f.startSlowAgent(), f.dial(f.Controllers[0])
 	waitForPort := func(version uint64, port string, timeout time.Duration) bool {
 		return mustCall(f, service.WaitForVersion, &holdfastv1.WaitForVersionRequest{
 			Version: version, TimeoutMs: uint32(timeout.Milliseconds()), OnlyResources: true, Resources: []*holdfastv1.ResourceReference{{Kind: "port", Id: port}},
@@ -123,4 +137,36 @@ func TestLargeViewDelaysOnlyItsOwnPort(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// slowSynchronizingSwitch takes 5 s for a whole table.
+type slowSynchronizingSwitch struct{ *memory.Switch }
+
+func (s slowSynchronizingSwitch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
+	time.Sleep(5 * time.Second)
+	return s.Switch.Synchronize(fence, desired, mode)
+}
+
+// The switch has the port's version from the first slice on, and the next agent does not know that slices are missing.
+func TestPortIsNotActiveBeforeARestartedAgentHasWrittenItsView(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	const largePortCount = 1500
+	f, target := startFixture(t, cluster.Options{VoterCount: 3}), memory.New()
+	f.apply(newLargeTenant(largePortCount)...)
+	stop, service := f.startSlicingAgent(slowSwitch{target}), f.dial(f.Controllers[0])
+	waitForPort := func(id string) {
+		require.True(t, mustCall(f, service.WaitForPort, &holdfastv1.WaitForPortRequest{Id: id, TimeoutMs: 20_000}).IsActive())
+	}
+	waitForPort("port-0")
+	version := f.apply(putLargePort(largePortCount, "hv-0"))
+	time.Sleep(time.Second)
+	stop()
+	require.GreaterOrEqual(t, target.GetState().Fence.Version, version)
+	require.Less(t, target.GetState().FlowCount, uint64(2*largePortCount))
+
+	f.startSlicingAgent(slowSynchronizingSwitch{target})
+	waitForPort(fmt.Sprint("large-", largePortCount))
+	require.Greater(t, target.GetState().FlowCount, uint64(2*largePortCount), "the port is active before the switch has its view")
 }
