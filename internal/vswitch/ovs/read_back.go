@@ -42,7 +42,7 @@ func (s *Switch) saveBindings(bindings vswitch.Bindings) {
 // CanResume implements vswitch.BackgroundReader.
 func (s *Switch) CanResume(bindings vswitch.Bindings) bool {
 	state := s.state.Load()
-	return !state.IsCommitting && state.BindingsHash == hashBindings(bindings)
+	return !state.IsCommitting && state.PendingViewCount == 0 && state.BindingsHash == hashBindings(bindings)
 }
 
 // readBack implements vswitch.ReadBack.

@@ -96,3 +96,26 @@ func TestOnlyACommittedTableWithTheSameBindingsIsResumed(t *testing.T) {
 	require.EqualValues(t, 2, f.GetState().Fence.Version)
 	require.True(t, f.CanResume(bindings))
 }
+
+// The unwritten adds of one view and the unwritten deletes of another can cancel, so the flow count shows nothing.
+func TestTableWithAPendingViewIsNotResumed(t *testing.T) {
+	t.Parallel()
+	f, desired, bindings := newFixture(t), newNeighbors(100), vswitch.Bindings{entry.HashPortName("a"): 1}
+	requireResumption := func(isExpected bool, batch vswitch.Batch) {
+		t.Helper()
+		batch.Fence = newFence(1, 1)
+		require.NoError(t, f.Apply(&batch))
+		f.reopenSwitch()
+		require.Equal(t, isExpected, f.CanResume(bindings))
+	}
+	f.synchronizeTable(newFence(1, 1), desired)
+	f.SetInstalledBindings(bindings)
+	requireResumption(false, vswitch.Batch{Slicing: vswitch.Slicing{Opened: []vswitch.PendingView{{ID: 1}, {ID: 2}}}})
+	requireResumption(false, vswitch.Batch{Slicing: vswitch.Slicing{Closed: []uint32{1}}})
+	requireResumption(true, vswitch.Batch{Slicing: vswitch.Slicing{Closed: []uint32{2}}, Deletes: []flow.Key{desired[0].Key}})
+	requireResumption(false, vswitch.Batch{Slicing: vswitch.Slicing{Opened: []vswitch.PendingView{{ID: 3}}}, Deletes: []flow.Key{desired[1].Key}})
+
+	f.synchronizeTable(newFence(1, 1), desired)
+	f.SetInstalledBindings(bindings)
+	requireResumption(true, vswitch.Batch{})
+}

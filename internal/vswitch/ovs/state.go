@@ -54,6 +54,8 @@ type storedState struct {
 	// BindingsHash is that of the bindings of the table, or 0. IsCommitting means that the table may lack the batch at Fence.
 	BindingsHash uint64 `json:",omitzero"`
 	IsCommitting bool   `json:",omitzero"`
+	// PendingViewCount is the number of views of which the table lacks slices. Their adds and deletes can cancel in FlowCount.
+	PendingViewCount int `json:",omitzero"`
 }
 
 func (s storedState) getPin() pin {

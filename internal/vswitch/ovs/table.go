@@ -83,6 +83,8 @@ type tableChange struct {
 	// meteredFlows has the desired flows that use a meter, also those that need no write. It has all if isWholeTable.
 	meteredFlows []openflow.Flow
 	isWholeTable bool
+	// pendingViewGrowth is the number of views that the change opens, less those that it closes.
+	pendingViewGrowth int
 	// zones has the owners of all zones after the change. It is nil if they are known to stay.
 	zones zoneOwners
 	// neighbors has the puts that resolve an IP.

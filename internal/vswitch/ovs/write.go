@@ -41,6 +41,7 @@ func (s *Switch) Apply(batch *vswitch.Batch) (err error) {
 		s.link.assumeInstalled(batch)
 	}
 	change := planBatch(s.link.installed, batch)
+	change.pendingViewGrowth = len(batch.Slicing.Opened) - len(batch.Slicing.Closed)
 	if change.zones, s.link.initialZones = s.link.initialZones, nil; change.zones == nil {
 		change.zones = s.zones.planBatch(batch)
 	}
@@ -155,8 +156,9 @@ func (s *Switch) writeChange(fence vswitch.Fence, mode vswitch.SynchronizeMode, 
 	previous := *s.state.Load()
 	next := previous
 	next.Fence = fence
+	next.PendingViewCount += change.pendingViewGrowth
 	if change.isWholeTable {
-		next.BindingsHash, next.IsCommitting = 0, false
+		next.BindingsHash, next.IsCommitting, next.PendingViewCount = 0, false, 0
 	}
 	if err := s.claimRole(&next, mode == vswitch.Adopt || !previous.Fence.IsPinned()); err != nil {
 		return err
