@@ -40,6 +40,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Failure detection among the controllers](failure-detection.md)
 - [Fair admission](fair-admission.md)
 - [Fast election](fast-election.md)
+- [Fault trials of the writer](writer-trials.md)
 - [Fewer passes and lookups for a packet](cheaper-pipeline.md)
 - [Flow pipeline and in-memory switch](flow-pipeline.md)
 - [Flows that depend on the feature version, and tunnel input](tunnel-peers.md)

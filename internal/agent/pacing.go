@@ -125,10 +125,25 @@ func (t *table) flushIfDue(isChanged bool, miss *vswitch.Miss) {
 		<-t.writeLock
 		return
 	}
-	waiters := p.heldWaiters
-	p.heldWaiters = nil
+	t.flushForWaiters()
+}
+
+// flushForWaiters is flushAndUnlock, and then releases the waiters that preceded it.
+func (t *table) flushForWaiters() {
+	t.pacer.holdNewWaiters()
+	waiters := t.pacer.heldWaiters
+	t.pacer.heldWaiters = nil
 	t.flushAndUnlock(false)
 	closeAll(waiters)
+}
+
+// holdNewWaiters reports whether there were any. It requires writeLock.
+func (p *pacer) holdNewWaiters() (found bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	found = len(p.newWaiters) > 0
+	p.heldWaiters, p.newWaiters = append(p.heldWaiters, p.newWaiters...), nil
+	return found
 }
 
 func closeAll(waiters []chan struct{}) {
@@ -140,10 +155,7 @@ func closeAll(waiters []chan struct{}) {
 // isWriteDue passes the events of flushIfDue to the scheduler. It requires writeLock.
 func (t *table) isWriteDue(isChanged bool, miss *vswitch.Miss) bool {
 	p := t.pacer
-	p.mutex.Lock()
-	hasNewWaiter := len(p.newWaiters) > 0
-	p.heldWaiters, p.newWaiters = append(p.heldWaiters, p.newWaiters...), nil
-	p.mutex.Unlock()
+	hasNewWaiter := p.holdNewWaiters()
 	if !p.isActive() || t.needsSynchronize.Load() {
 		return true
 	}

@@ -122,7 +122,7 @@ func (t *table) writeSlice() {
 	isCurrent := t.input.IsStreaming() && t.input.GetFence().Epoch == t.slices.fence.Epoch
 	t.mutex.Unlock()
 	if isCurrent && t.pacer.paceSlice(t.slices.signal, t.performSlice) {
-		t.flushAndUnlock(false)
+		t.flushForWaiters()
 		return
 	}
 	<-t.writeLock
