@@ -215,3 +215,116 @@ The next experiments are to align or avoid the controllers' collections, and to 
 ### What got worse
 
 [Performance](../docs/performance.md#one-machine) has the runs of the other scenarios. `snapshot-storm` is 40 to 45% slower in both of two pairs, and exceeded its limit of 1,500 once. In single pairs, `agent-partition` converged 11% later, with an acknowledgement p99 of 157 instead of 95, and a controller's peak memory in runs 7 and 8 rose from 858 to 1,026 MiB. The causes were not investigated. `site-loss` was not run.
+
+## With backups and a shorter tail
+
+Commit `86f56d0e`: [backups](passive-backups.md), [less garbage and one uncommitted batch](tail-latency.md), and [shared queues](region.md#shared-queues). The method is the same, with ten crashes of each build in three alternating runs.
+
+**On a quiet host a change took 4.7 / 13.2, beside a limit of 0.7 / 3 to 4.5, and the p99 after a crash was 15.3, against 32.4 for the release. Only one pair of three had a quiet host: over all ten crashes the medians are 25 and 36. The targets are still missed.**
+
+### The six runs
+
+A probe of 3 s after each build lost under 2 cores, so the machine was kept, but its host became busy before the first run. No run was discarded, and none had a violation, a redundant write, a false election or a false failover.
+
+| Run | Commit | Stolen cores | Steady | Floor | p99 after each crash | Last sweeps | Acknowledgement | Cores per controller; of the fleets | Packets/s |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `b605e35` | 6.1 | 19.7 / 47.6 | 2.5 / 8.4 | 57.6, 47.8, 41.0, 63.4 | 137, 85, 89, 97 | 11.8 / 33.1 | 1.65; 9.8 | 251,000 |
+| 2 | `86f56d0e` | 6.7 | 11.4 / 53.4 | 3.0 / 11.3 | 24.3, 37.7, 43.4, 56.3 | 50, 72, 103, 136 | 8.0 / 32.1 | 1.99; 8.9 | 358,000 |
+| 3 | `b605e35` | 2.3 | 16.4 / 30.9 | 1.8 / 4.3 | 32.9, 35.3, 34.5 | 91, 82, 77 | 7.0 / 15.2 | 1.72; 10.6 | 262,000 |
+| 4 | `86f56d0e` | 3.5 | 7.6 / 23.2 | 2.3 / 8.0 | 28.2, 25.7, 23.2 | 70, 62, 55 | 5.2 / 13.7 | 2.06; 9.8 | 394,000 |
+| 5 | `b605e35` | 0.05 | 15.9 / 35.8 | 1.5 / 2.9 | 36.6, 32.4, 31.1 | 69, 67, 68 | 5.2 / 10.8 | 1.80; 11.0 | 264,000 |
+| 6 | `86f56d0e` | 0.06 | 4.7 / 13.2 | 1.4 / 4.4 | 15.3, 14.8, 18.1 | 44, 51, 36 | 3.3 / 7.9 | 2.20; 10.8 | 418,000 |
+
+**Stolen time costs this build more than the release.** It leaves fewer cores idle, and with over 6 stolen its steady p99 was the worse of the two. The rest is from run 6 unless it says otherwise. [The limit](#the-limit) is counted as before: the median is 7 times the limit, and the p99 3 to 4 times.
+
+### Each phase with backups
+
+6,787 steady changes, and 10,000 from the 5 s after the crashes.
+
+| Phase | Activity | p50 | p90 | p99 | Last | Mean of the fastest 90% | Mean of the slowest 1% | After the crash: p99 | Its slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|
+| `schedule` | Waiting | 0.13 | 0.49 | 1.8 | 5.7 | 0.22 | 0.38 | 1.9 | 0.89 |
+| `client` | Sending | 0.20 | 0.59 | 1.9 | 5.8 | 0.29 | 0.58 | 1.6 | 0.80 |
+| `admit` | Computing | 0.03 | 0.06 | 0.28 | 2.3 | 0.04 | 0.03 | 0.27 | 0.07 |
+| `propose` | Waiting | 0.67 | 1.2 | 2.0 | 4.8 | 0.68 | 0.80 | 2.0 | 0.90 |
+| `append` | Sending | 0.24 | 0.49 | 0.99 | 2.6 | 0.27 | 0.34 | 1.1 | 0.91 |
+| `disk_queue` | Disk | 0.07 | 0.16 | 0.31 | 0.92 | 0.08 | 0.06 | 0.33 | 0.06 |
+| `sync` | Disk | 0.54 | 0.84 | 1.5 | 4.7 | 0.59 | 0.89 | 1.5 | 1.2 |
+| `commit` | Sending | 0.18 | 0.39 | 1.3 | 4.4 | 0.24 | 0.35 | 1.2 | 0.55 |
+| `notify` | Sending | 0.27 | 0.88 | 2.6 | 14.6 | 0.40 | 0.85 | 2.1 | 0.73 |
+| `apply_queue` | Waiting | 0.01 | 0.18 | 1.6 | 8.4 | 0.08 | 1.4 | 2.4 | 2.9 |
+| `execute` | Computing | 0.12 | 0.26 | 0.80 | 3.8 | 0.15 | 0.32 | 0.73 | 0.39 |
+| `publish` | Computing | 0.17 | 0.65 | 1.7 | 6.5 | 0.26 | 0.86 | 1.9 | 1.1 |
+| `hold` | Waiting | 0.19 | 1.6 | 5.6 | 37.8 | 0.38 | 7.2 | 7.6 | 8.5 |
+| `send` | Sending | 0.30 | 0.53 | 1.8 | 4.6 | 0.32 | 0.68 | 1.6 | 0.58 |
+| `receive` | Sending | 0.29 | 1.7 | 4.4 | 20.3 | 0.52 | 3.9 | 3.8 | 2.0 |
+| `write` | Computing | 0.00 | 0.03 | 1.0 | 6.5 | 0.03 | 0.14 | 0.60 | 0.11 |
+| **Total** | | **4.6** | **7.5** | **13.0** | **40.9** | **4.6** | **18.8** | **15.8** | **21.7** |
+
+### Half of the machines, 90% and the last, with backups
+
+| Step | Half | 90% | Last | Long tail |
+|---|---|---|---|---|
+| The switches of a change with a fan-out above 1,000, steady | 5.1 / 8.1 | 6.9 / 14.7 | 8.4 / 18.8 | 1.5 / 4.1 |
+| The same after the crash | 5.7 / 11.2 | 7.8 / 20.8 | 9.3 / 26.0 | 1.5 / 5.2 |
+
+Each cell of the takeover is the median of the run's crashes.
+
+| Step of the takeover | Half | 90% | Last | Last in runs 2; 4 |
+|---|---|---|---|---|
+| The leader is given up | 2.4 | 2.6 | 2.6 | 6.5; 3.9 |
+| A new one is known | 4.6 | 4.7 | 4.7 | 7.9; 6.4 |
+| Its first commit is known | 5.5 | 5.7 | 5.7 | 11.3; 7.9 |
+| The session has ended | 13.4 | 19.5 | 22.0 | 35.3; 45.3 |
+| The new master has the `Hello` | 16.6 | 23.6 | 25.7 | 62.3; 48.1 |
+| It has applied the `Acquire` | 28.3 | 32.0 | 35.8 | 70.6; 58.4 |
+| It has encoded the snapshot | 29.4 | 34.3 | 36.6 | 71.2; 58.5 |
+| The agent has verified it | 29.9 | 35.1 | 43.9 | 71.8; 62.4 |
+
+The first commit was known after 16 to 18 in [the runs](tail-latency.md#fewer-batches-and-a-quiet-election) before the verdict waited for it, on another machine.
+
+### Computing, sending, on disk or waiting, with backups
+
+| The fastest 90% of the steady changes spent | Time | Share | On what |
+|---|---|---|---|
+| Sending | 2.0 | 45% | Three hops between controllers 0.9; the delta and the agent's wake-up 0.8; the client 0.3 |
+| Waiting | 1.4 | 30% | The previous batch 0.7; a writer 0.4; the driver 0.2; the apply queue 0.1 |
+| On disk | 0.7 | 15% | One sync 0.6 |
+| Computing | 0.5 | 11% | Executing and publishing 0.4 |
+
+Of the 32 cores, 11.8 ran user code, 7.4 the kernel and 2.4 its packet processing; 0.6 were idle with a disk write outstanding, 7.7 were idle, and 0.06 were stolen.
+
+### Why the last are last with backups
+
+Runs 2; 4; 6.
+
+| The slowest 1%, by their longest phase | `hold` | `receive` | Other | Wide | Met a controller's collection | On the controller that had most |
+|---|---|---|---|---|---|---|
+| Steady, 76; 69; 68 changes | 33; 23; 34 | 37; 29; 20 | 6; 17; 14 | 16; 11; 17 | 6; 9; 21 | 24; 18; 26 |
+| After the crash, 112; 100; 100 changes | 78; 84; 64 | 28; 7; 7 | 6; 9; 29 | 19; 7; 18 | 3; 21; 31 | 42; 28; 26 |
+
+They waited for others: for a writer or a moved agent's grant, which `hold` does not tell apart, and for a fleet's core. They no longer gather on one survivor, and under a third met a collection, where half or more did.
+
+### What still stands in the way
+
+| Figure | Target | Run 6 | Obstacle, and the measurement that shows it |
+|---|---|---|---|
+| Steady p50 | 4 | 4.7 | No phase has a mean above 0.7. The largest is the wait for the previous batch, which saves 0.1 cores per controller. The bare probe takes 1.4. |
+| Steady p99 | 12 | 13.2 | `hold` and `receive` are 11.1 of the slowest changes' 18.8, on a machine that is 72% busy. The probe's p99 is 4.4. |
+| p99 after the crash | 12 | 15.3 | The steady p99 is already above the target. The crash adds 2 to 3, in `hold` and `apply_queue`. |
+| Last sweep | 25 | 44 | The election is over at 5.7, but the last session ends at 22, and the median grant follows the median `Hello` by 12, where a commit takes 2. The cause of either was not isolated. |
+| Packets/s | 400,000 | 418,000 | Most are deltas, and only a hold merges those. The runs below the target had stolen cores. |
+| Cores per controller | 2 | 2.20 | Those packets: `sendmmsg` was 28% of an [earlier profile](tail-latency.md#what-stands-in-the-way). |
+
+### Single runs of `e852b0d1`
+
+On another machine, whose probe had also passed, in this order. None had a violation, a redundant write or a false failover.
+
+| Run | Stolen cores | Result |
+|---|---|---|
+| `crash-leader`, three crashes | 9.4 | Steady 24 / 196, with a floor of 4.5 / 36. The p99 after the crashes was 135, 271 and 37. |
+| `stalls` | 0.04 | 5.0 / 23.6, with no move and 17 elections |
+| `--agent-fraction 0.2 --bulk-load churn` | 8.5 | The tenant 46 / 166, the others 9.1 / 98 |
+| `--scale 0.05 --rate 2000 --round-trip 2ms --sync-delay 2ms` | 0.04 | 8.9 / 12.4, with a floor of 6.3 / 8.1 |
+| The same with `--sync-delay 10ms` | 7.8 | 21.8 / 38.5, with a floor of 16.5 / 24.0 |
+| `--agent-fraction 0.2`, steady | 0.02 | 3.5 / 6.3 |
