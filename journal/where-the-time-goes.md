@@ -328,3 +328,19 @@ On another machine, whose probe had also passed, in this order. None had a viola
 | `--scale 0.05 --rate 2000 --round-trip 2ms --sync-delay 2ms` | 0.04 | 8.9 / 12.4, with a floor of 6.3 / 8.1 |
 | The same with `--sync-delay 10ms` | 7.8 | 21.8 / 38.5, with a floor of 16.5 / 24.0 |
 | `--agent-fraction 0.2`, steady | 0.02 | 3.5 / 6.3 |
+
+### Other faults at `0e09e646`
+
+One run each, in this order, on a third machine whose probes had passed. None had a violation, a redundant write, a false election or a false failover. The time ran out before `snapshot-storm` of the release and `pause-follower`.
+
+| Scenario | Commit | Stolen cores | Steady | Floor | p99 after the fault | Last sweep | Moved | Packets/s |
+|---|---|---|---|---|---|---|---|---|
+| `stalls` | `b605e35` | 16.1 | 181 / 496 | 16 / 65 | | | 0 | 112,000 |
+| `stalls` | `0e09e646` | 10.3 | 55 / 233 | 7.2 / 32 | | | 2 | 241,000 |
+| `pause-leader` | `b605e35` | 2.0 | 16.8 / 29.4 | 1.9 / 5.0 | 68.3 | 132 | 776 | 260,000 |
+| `pause-leader` | `0e09e646` | 1.2 | 5.9 / 49.9 | 1.6 / 7.6 | 21.4 | 329 | 825 | 390,000 |
+| `site-loss` | `b605e35` | 4.7 | 24.8 / 56.3 | 2.9 / 8.7 | 349 | 590 | 1,627 | 229,000 |
+| `site-loss` | `0e09e646` | 2.8 | 18.0 / 74.7 | 2.5 / 8.3 | 320 | 379 | 1,578 | 284,000 |
+| `snapshot-storm` | `0e09e646` | 1.9 | 15.8 / 70.6 | 2.5 / 8.1 | 3,475 | 3,644 | 825 | 321,000 |
+
+**In two pairs the steady p99 was worse than the release's, with fewer stolen cores.** In `site-loss`, 101 of the 111 slowest steady changes and all 50 after the fault waited longest in `hold`, and the packet rate was two thirds of a quiet run's. That fits the CPU throttle, which [has prolonged a shortage before](tail-latency.md#what-failed), but no run had it turned off.
