@@ -344,3 +344,13 @@ One run each, in this order, on a third machine whose probes had passed. None ha
 | `snapshot-storm` | `0e09e646` | 1.9 | 15.8 / 70.6 | 2.5 / 8.1 | 3,475 | 3,644 | 825 | 321,000 |
 
 **In two pairs the steady p99 was worse than the release's, with fewer stolen cores.** In `site-loss`, 101 of the 111 slowest steady changes and all 50 after the fault waited longest in `hold`, and the packet rate was two thirds of a quiet run's. That fits the CPU throttle, which [has prolonged a shortage before](tail-latency.md#what-failed), but no run had it turned off.
+
+I suspected the agent's changes after `86f56d0e`, so three more runs followed on a fourth machine, whose host was quiet. They show no such regression, and none had a violation, a redundant write or a false failover.
+
+| Scenario | Commit | Stolen cores | Steady | Floor | p99 after the fault | Last sweep | Moved | Packets/s |
+|---|---|---|---|---|---|---|---|---|
+| `snapshot-storm` | `86f56d0e` | 0.11 | 5.3 / 20.1 | 1.4 / 4.9 | 1,489 | 1,620 | 825 | 399,000 |
+| `snapshot-storm` | `0e09e646` | 0.14 | 5.0 / 14.5 | 1.5 / 3.7 | 1,454 | 1,581 | 825 | 405,000 |
+| `site-loss` | `0e09e646` | 0.03 | 4.5 / 16.3 | 1.4 / 4.4 | 28.3 | 322 | 1,578 | 406,000 |
+
+So a busy host turns a p99 of 28 after a site's loss into 320. The next experiment is that scenario beside a known competing load, with and without the CPU throttle. The storm misses its 1,500 on a quiet host too, and [its cause](passive-backups.md#the-snapshot-storm) is still unknown.
