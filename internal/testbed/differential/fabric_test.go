@@ -46,10 +46,13 @@ func newFabric(t *testing.T) *fabric {
 		host.AttachUnderlay(t, "underlay", getTunnelIP(hostIndex)+"/24")
 		f.hosts[hostIndex] = host
 		command := "ovs-vsctl add-br br-int -- set Bridge br-int fail_mode=secure datapath_type=" + host.GetDatapathType()
+		// An emulated CPU is too slow for more rounds of revalidation than the default. Unless that
+		// is set, the agent raises it to 4 s after a slow round, and each change here waits for four rounds.
+		roundInterval := "500"
 		if f.isUserspace() {
-			// Rounds of revalidation are 500 ms apart by default. An emulated CPU is too slow for more.
-			command += " -- set Open_vSwitch . other_config:max-revalidator=100"
+			roundInterval = "100"
 		}
+		command += " -- set Open_vSwitch . other_config:max-revalidator=" + roundInterval
 		for index := range interfaceCount + 1 {
 			v := vif{hostIndex, index}
 			require.NoError(t, namespace.Enter(func() error { return f.openTAP(v) }))
