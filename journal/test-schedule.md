@@ -18,6 +18,7 @@ One run of the earlier schedule, at idle priority beside other work:
 - The stages of real time run side by side, in three pools: three loaded clusters, five functional clusters and six guests on 32 cores. A loaded cluster still has ten cores per slot.
 - Computations and compilers end before those stages start. Only the slowest runs of the race detector overlap with them, at the lowest priority.
 - While the host withholds more than a fifth of the demanded CPU time, each pool starts tests in one slot only. The earlier failures came with 26%, and passing runs had 2 to 5%. A slow host then costs time instead of a failure. Nothing is repeated, and no limit depends on the steal time.
+- Once the other stages have ended, the guests get one slot for every two cores. With IPv6 and the gateways they had become the last stage by several minutes, while 26 cores were idle.
 - `-trimpath` lets a fresh clone use the build cache.
 
 **Not chosen.** Shorter scenarios would change the tests' workloads. Fixed sets of cores for each stage would not help against a host's steal time, and would leave cores idle when a stage ends.

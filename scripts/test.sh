@@ -80,6 +80,14 @@ run_socket_and_cluster_stages() {
   HOLDFAST_TEST_BINARY='' run_race_stage "the clusters" ./internal/testbed/racetest
 }
 
+run_stages_beside_guests() {
+  start_in_background run_stage "the tests of deadlines" -parallel $((core_count >= 10 ? core_count / 10 : 1)) "${deadline_packages[@]}"
+  start_in_background run_socket_and_cluster_stages
+  start_in_background run_command "the tests of the Neutron driver" integrations/neutron/test.sh
+  wait
+  touch "$work_directory/guest-is-exclusive"
+}
+
 run_main_stages() {
   start_in_background run_stage "the computations" "${computation_packages[@]}"
   build_programs
@@ -87,9 +95,7 @@ run_main_stages() {
 
   # These measure real time. Most of their tests wait for a slot, which must not keep the others from starting.
   export HOLDFAST_TEST_BINARY=$work_directory/holdfast
-  start_in_background run_stage "the tests of deadlines" -parallel $((core_count >= 10 ? core_count / 10 : 1)) "${deadline_packages[@]}"
-  start_in_background run_socket_and_cluster_stages
-  start_in_background run_command "the tests of the Neutron driver" integrations/neutron/test.sh
+  start_in_background run_stages_beside_guests
   # On a small machine, a guest needs all cores.
   run_stage "the tests with guests" -parallel $((core_count >= 8 ? 2 * core_count : 1)) "${guest_packages[@]}"
   wait

@@ -16,6 +16,10 @@ const (
 	// DirectoryVariable names a directory of lock files that the test processes share.
 	DirectoryVariable = "HOLDFAST_TEST_SLOT_DIRECTORY"
 	pollInterval      = 100 * time.Millisecond
+	// exclusiveSuffix follows a pool's name in a file of that directory, which states that the other pools have ended.
+	exclusiveSuffix = "-is-exclusive"
+	// exclusiveCoresPerSlot then replaces coresPerSlot.
+	exclusiveCoresPerSlot = 2
 )
 
 // Pool is a class of tests with one slot for every coresPerSlot cores, and at least one.
@@ -41,7 +45,7 @@ var (
 // Acquire waits for one of the pool's lock files in directory, and holds it until the test ends.
 func (p Pool) Acquire(t *testing.T, directory string) {
 	for ; ; time.Sleep(pollInterval) {
-		slotCount := max(1, runtime.GOMAXPROCS(0)/p.coresPerSlot)
+		slotCount := p.countSlots(directory, runtime.GOMAXPROCS(0))
 		if p.usesRealTime && isHostContended() {
 			slotCount = 1
 		}
@@ -51,6 +55,13 @@ func (p Pool) Acquire(t *testing.T, directory string) {
 			}
 		}
 	}
+}
+
+func (p Pool) countSlots(directory string, coreCount int) int {
+	if _, err := os.Stat(filepath.Join(directory, p.name+exclusiveSuffix)); err == nil {
+		return max(1, coreCount/exclusiveCoresPerSlot)
+	}
+	return max(1, coreCount/p.coresPerSlot)
 }
 
 func tryLockFile(t *testing.T, path string) bool {
