@@ -59,11 +59,13 @@ var rateGrowths = [...]float64{1.25, 1.25, 1.06, 1.02, 1.01}
 // that a stall of the log does not lower the allowance for the burst that follows it.
 type meter struct {
 	count int
-	rate  float64
+	// lastRate is that of the last sample alone.
+	rate, lastRate float64
 }
 
 func (m *meter) addSample(elapsed time.Duration) {
-	difference := float64(m.count)/max(elapsed, sampleInterval).Seconds() - m.rate
+	m.lastRate = float64(m.count) / max(elapsed, sampleInterval).Seconds()
+	difference := m.lastRate - m.rate
 	m.rate, m.count = m.rate+max(difference/2, difference/16), 0
 }
 
@@ -83,6 +85,7 @@ type loadEstimator struct {
 	// allowanceLimit is infinite unless a shortage was severe recently.
 	heavyRate, allowanceLimit float64
 
+	masters       lagLimiter
 	commitLatency recentMinimum
 
 	// allowanceClock pays the account of each tenant, and heavyClock the one that heavy tenants share.
@@ -117,6 +120,26 @@ func (l *loadEstimator) sampleMeters(elapsed time.Duration) {
 	for _, sampled := range [...]*meter{&l.lightWork, &l.sampledLightWork, &l.lightTransactions, &l.heavyWork, &l.heavyLogWork, &l.startedLogWork} {
 		sampled.addSample(elapsed)
 	}
+}
+
+// limitByMasterLag is called once per sample. While it returns true, it replaces adjustLimits.
+func (l *loadEstimator) limitByMasterLag(elapsed, lag time.Duration, others pressure, heavyTenantCount int) bool {
+	maxLag, wasActive := maxMasterLag, l.masters.isActive()
+	if l.contendedFor == 0 {
+		maxLag = maxIdleDelay
+	}
+	workRate := l.lightWork.rate + l.heavyWork.rate
+	l.masters.addSample(max(elapsed, sampleInterval), lag, maxLag, workRate, others.getMax() <= severePressure)
+	if !l.masters.isActive() {
+		return false
+	}
+	l.isShort, l.shortFor = lag > maxLag, l.masters.activeFor
+	lightRate := l.lightWork.lastRate
+	if !wasActive { // Much of it is about to become heavy.
+		lightRate = l.sampledLightWork.lastRate
+	}
+	l.heavyRate = l.masters.getHeavyRate(lightRate, heavyTenantCount)
+	return true
 }
 
 // adjustLimits is called once per sample.
@@ -183,6 +206,9 @@ func (l *loadEstimator) getGrowth() float64 {
 }
 
 func (l *loadEstimator) getAllowance() float64 {
+	if l.masters.isActive() {
+		return lagAllowance
+	}
 	return min(max(baseAllowance, l.sampledLightWork.rate/2), l.allowanceLimit)
 }
 

@@ -38,6 +38,8 @@ type Measurements struct {
 	// DeliveryDelay is how far the senders and the switches are behind this replica, at the 90th
 	// percentile of the switches, and TailDeliveryDelay at the 99th.
 	DeliveryDelay, TailDeliveryDelay time.Duration
+	// MasterLag is how far the median master's apply loop and sender are behind the commit.
+	MasterLag time.Duration
 	// SenderPressure is above 1 while the sender lowers its packet rate to leave CPU time to the apply loop.
 	SenderPressure float64
 	// OutcomePressure is above 1 while the recorded outcomes grow faster than their memory allows.

@@ -3,8 +3,8 @@
 //
 // A tenant within its allowance is light: its transactions start at once. Those of heavy
 // tenants take turns by work, and share a rate. That rate follows their demand, and falls only
-// while a measured resource is short: the apply loop, the senders, the switches or the memory for
-// outcomes. See journal/work-conserving-admission.md.
+// while a measured resource is short: the apply loop, the masters, the senders, the switches or the
+// memory for outcomes. See journal/work-conserving-admission.md.
 package admission
 
 import (
@@ -297,7 +297,9 @@ func (s *Scheduler[Item]) addSample(now time.Time, elapsed time.Duration, measur
 	measured.DeliveryDelay = max(measured.DeliveryDelay, s.clusterBacklog)
 	s.load.sampleMeters(elapsed)
 	s.gauge.addSample(now, elapsed, measured, s.load.contendedFor > 0)
-	s.load.adjustLimits(&s.gauge)
+	if !s.load.limitByMasterLag(elapsed, measured.MasterLag, s.gauge.getSustained(), s.heavyTenantCount) {
+		s.load.adjustLimits(&s.gauge)
+	}
 	// A debt from a higher rate would outlast the shortage that it has caused.
 	latest := s.load.heavyClock + max(s.load.heavyRate, minLogRate)*maxDebtSeconds
 	s.heavyAccount = account{min(s.heavyAccount.estimated, latest), min(s.heavyAccount.executed, latest)}

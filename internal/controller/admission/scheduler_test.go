@@ -48,13 +48,20 @@ type testCluster struct {
 	// switchCapacity, unless it is 0, is the entries per second that all switches write, in order.
 	switchCapacity float64
 	latency        time.Duration
+	// getMasterDuration, unless nil, returns the time that each master needs for a transaction, after the log.
+	getMasterDuration func(Cost) time.Duration
 
-	mutex                  sync.Mutex
-	idleAt, switchesIdleAt time.Time
+	mutex                                 sync.Mutex
+	idleAt, switchesIdleAt, mastersIdleAt time.Time
+	// masterQueue has the transactions that the masters have not finished, and longestMasterLag the longest that one has waited.
+	masterQueue      []masterTask
+	longestMasterLag time.Duration
 	// busyDuration is the time that the log needs for all that it has been given.
 	busyDuration time.Duration
 	appliedWork  map[uint32]int
 	maxLatency   map[uint32]time.Duration
+	// latencies has what maxLatency is the maximum of.
+	latencies map[uint32][]time.Duration
 	// deliveryDelays has the queue of the switches at the end of each recordLatency.
 	deliveryDelays []time.Duration
 }
@@ -66,6 +73,7 @@ func runCluster(t *testing.T, controllerCount int, duration time.Duration, start
 		ctx, cancel := context.WithTimeout(t.Context(), warmUpDuration+duration)
 		defer cancel()
 		c = &testCluster{ctx: ctx, latency: commitLatency, measureFrom: time.Now().Add(warmUpDuration), appliedWork: map[uint32]int{}, maxLatency: map[uint32]time.Duration{}}
+		c.latencies = map[uint32][]time.Duration{}
 		for index := range controllerCount {
 			c.schedulers = append(c.schedulers, NewScheduler(Config[outcome]{
 				MaxQueuedCalls: 2048, GetMeasurements: c.newMeasurer(),
@@ -111,6 +119,7 @@ func (c *testCluster) newMeasurer() func() Measurements {
 		return Measurements{
 			BatchSeconds: busyDuration.Seconds(), SquaredBatchSeconds: queued.Seconds() * sampleInterval.Seconds(),
 			DeliveryDelay: max(c.backlog, time.Until(c.switchesIdleAt)), TailDeliveryDelay: c.tailBacklog, SenderPressure: c.senderPressure,
+			MasterLag: c.getMasterLag(),
 		}
 	}
 }
@@ -129,6 +138,11 @@ func (c *testCluster) commitRequest(request *Request[outcome], finish func()) {
 	}
 	if c.switchCapacity > 0 {
 		c.switchesIdleAt = time.Now().Add(max(0, time.Until(c.switchesIdleAt)) + convertToDuration(float64(cost.EntryCount), c.switchCapacity))
+	}
+	if c.getMasterDuration != nil {
+		lag := max(0, time.Until(c.mastersIdleAt)) + c.getMasterDuration(cost)
+		c.mastersIdleAt, c.longestMasterLag = time.Now().Add(lag), max(c.longestMasterLag, lag)
+		c.masterQueue = append(c.masterQueue, masterTask{time.Now(), c.mastersIdleAt})
 	}
 	time.AfterFunc(time.Until(c.idleAt)+c.latency, func() {
 		for _, scheduler := range c.schedulers {
@@ -174,7 +188,7 @@ func (c *testCluster) recordLatency(group, tenant uint32, cost Cost) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if sent.After(c.measureFrom) && c.ctx.Err() == nil {
-		c.maxLatency[group] = max(c.maxLatency[group], latency)
+		c.maxLatency[group], c.latencies[group] = max(c.maxLatency[group], latency), append(c.latencies[group], latency)
 		c.deliveryDelays = append(c.deliveryDelays, max(0, time.Until(c.switchesIdleAt)))
 	}
 }
