@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// importConcurrency is the number of transactions in flight.
+	// importConcurrency is the most transactions in flight.
 	importConcurrency = 4
 	// maximumBatchBytes limits a transaction of more than one operation.
 	maximumBatchBytes = 1 << 20
@@ -73,7 +73,7 @@ precondition.`,
 			return err
 		}
 		progress := newProgressBar(o.command.ErrOrStderr(), len(content.Items))
-		running := &importer{operator: o, batchSize: *batchSize, progress: progress, applied: map[*holdfastv1.Operation]bool{}}
+		running := &importer{operator: o, batchSize: *batchSize, progress: progress, window: newUploadWindow(), applied: map[*holdfastv1.Operation]bool{}}
 		err = running.importAll(units)
 		result := running.result
 		_ = progress.Clear() // Progress output is best effort.
@@ -176,6 +176,7 @@ type importer struct {
 	*operator
 	batchSize int
 	progress  *progressbar.ProgressBar
+	window    *uploadWindow
 	// mutex guards the next fields while transactions are in flight.
 	mutex   sync.Mutex
 	result  writeResult
@@ -206,7 +207,11 @@ func (i *importer) importStages(stages [stageCount][]importUnit) error {
 			transactions, ctx := errgroup.WithContext(i.command.Context())
 			transactions.SetLimit(importConcurrency)
 			for _, batch := range batches {
-				transactions.Go(func() error { return i.importBatch(ctx, batch) })
+				release := i.window.acquire(countBytes(slices.Concat(batch...)))
+				transactions.Go(func() error {
+					defer release()
+					return i.importBatch(ctx, batch)
+				})
 			}
 			if err := transactions.Wait(); err != nil {
 				return err
