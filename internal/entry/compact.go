@@ -15,12 +15,13 @@ type keyedChange struct {
 	isDeletion bool
 }
 
-// compactor is the scratch space of Compact.
+// compactor is the scratch space of Compact and of ChangeLog.Pack.
 type compactor struct {
 	blocks          []Block
 	changes         []keyedChange
 	puts, deletions []Entry
 	payload         []byte
+	encoder         Encoder
 }
 
 var compactorPool = sync.Pool{New: func() any { return new(compactor) }}
@@ -51,35 +52,16 @@ func Compact(chunks []Chunk, isOmitted func(PartitionID) bool) []Chunk {
 
 // encodePartition adds the net effect of one partition's blocks, of which only the first may be a Replace.
 func (c *compactor) encodePartition(blocks []Block, encoder *Encoder) {
-	c.changes, c.puts, c.deletions = c.changes[:0], c.puts[:0], c.deletions[:0]
+	c.changes = c.changes[:0]
 	var fingerprints []uint64
-	for _, block := range blocks {
-		for index := range block.Count {
-			switch position := int32(len(c.changes)); block.Operation {
-			case OperationPut:
-				c.changes = append(c.changes, keyedChange{block.GetEntry(index), position, false})
-			case OperationDelete:
-				c.changes = append(c.changes, keyedChange{block.GetDeleted(index), position, true})
-			case OperationDeleteFingerprints:
-				fingerprints = append(fingerprints, block.GetKey(index))
-			}
+	for position := range blocks {
+		block := &blocks[position]
+		c.changes = appendChanges(c.changes, block)
+		for index := 0; block.Operation == OperationDeleteFingerprints && index < block.Count; index++ {
+			fingerprints = append(fingerprints, block.GetKey(index))
 		}
 	}
-	slices.SortFunc(c.changes, func(a, b keyedChange) int {
-		if a.Key != b.Key {
-			return cmp.Compare(a.Key, b.Key)
-		}
-		return cmp.Or(a.CompareKey(b.Entry), cmp.Compare(a.position, b.position))
-	})
-	for index, change := range c.changes {
-		switch {
-		case index+1 < len(c.changes) && c.changes[index+1].HasEqualKey(change.Entry):
-		case change.isDeletion:
-			c.deletions = append(c.deletions, change.Entry)
-		default:
-			c.puts = append(c.puts, change.Entry)
-		}
-	}
+	c.selectLastChanges()
 	partition := blocks[0].Partition
 	switch {
 	case blocks[0].Operation == OperationReplace:
@@ -92,6 +74,42 @@ func (c *compactor) encodePartition(blocks []Block, encoder *Encoder) {
 	}
 	c.encodeSorted(OperationDelete, partition, c.deletions, encoder)
 	c.encodeSorted(OperationPut, partition, c.puts, encoder)
+}
+
+// appendChanges appends the puts or deletions of block, if it has any.
+func appendChanges(changes []keyedChange, block *Block) []keyedChange {
+	for index := range block.Count {
+		switch block.Operation {
+		case OperationPut:
+			changes = append(changes, keyedChange{Entry: block.GetEntry(index)})
+		case OperationDelete:
+			changes = append(changes, keyedChange{Entry: block.GetDeleted(index), isDeletion: true})
+		}
+	}
+	return changes
+}
+
+// selectLastChanges sets c.puts and c.deletions, in ascending order, to the last of c.changes for each key.
+func (c *compactor) selectLastChanges() {
+	for index := range c.changes {
+		c.changes[index].position = int32(index)
+	}
+	slices.SortFunc(c.changes, func(a, b keyedChange) int {
+		if a.Key != b.Key {
+			return cmp.Compare(a.Key, b.Key)
+		}
+		return cmp.Or(a.CompareKey(b.Entry), cmp.Compare(a.position, b.position))
+	})
+	c.puts, c.deletions = c.puts[:0], c.deletions[:0]
+	for index, change := range c.changes {
+		switch {
+		case index+1 < len(c.changes) && c.changes[index+1].HasEqualKey(change.Entry):
+		case change.isDeletion:
+			c.deletions = append(c.deletions, change.Entry)
+		default:
+			c.puts = append(c.puts, change.Entry)
+		}
+	}
 }
 
 // encodeSorted adds blocks of OperationPut or OperationDelete for entries, whose keys

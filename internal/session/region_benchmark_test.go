@@ -21,6 +21,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
+	"github.com/nalora-cloud/holdfast/internal/platform/hugepage"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
@@ -199,6 +200,7 @@ func (f *masterFixture) run(ctx context.Context, drainDuration time.Duration) {
 // BenchmarkRegionMaster runs one master of the profile region in real time, through the burst and the start of the launch.
 func BenchmarkRegionMaster(b *testing.B) {
 	const duration = 22 * time.Second
+	hugepage.AdviseHeap(24 << 30)
 	load := newMasterLoad(b, "region", duration)
 	f := newMasterFixture(b, load, *masterCount, *linkPacketRate)
 	runtime.GC()

@@ -106,7 +106,6 @@ func (s *Store) patchDeferred(subscriber *Subscriber) (unpatched []partitionInde
 	if subscriber.backlog == nil {
 		return nil
 	}
-	s.copySharedQueues(subscriber)
 	for id, deferred := range subscriber.backlog.partitions.All() {
 		if deferred.digest == 0 {
 			continue

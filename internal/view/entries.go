@@ -132,30 +132,25 @@ func (s *Store) publishEffect(index partitionIndex, effect *entryEffect) {
 	if p.entries.Len() == 0 {
 		s.reduced = append(s.reduced, index)
 	}
-	sequence := s.history.firstSequence + uint64(s.history.recordCount)
+	isInSharedQueue := s.shareEffect(index, effect)
+	sequence := s.history.getNextSequence()
 	s.history.appendEntryChange(s.version, p, effect.previousDigest, effect.chunks)
-	isShared := entry.GetSize(effect.chunks) > maxCopiedSize
-	shared := s.shareEffect(index, effect)
+	if isInSharedQueue {
+		return
+	}
+	isImmutable := entry.GetSize(effect.chunks) > maxCopiedSize
 	for _, slot := range s.getViewArena(p).GetSlots(p.views) {
 		if slot.Key == 0 {
 			continue
 		}
-		switch passive := s.deliveryLog.findView(slot.Key); {
-		case passive != nil:
+		if passive := s.deliveryLog.findView(slot.Key); passive != nil {
 			passive.summary.Add(effect.difference)
 			s.deliveryLog.append(passive, sequence, s.version)
-		case shared == nil:
-			subscriber := s.subscribers.byIndex[slot.Key]
-			subscriber.queueChange(p, effect.chunks, isShared, effect.difference)
-			subscriber.notify()
-		case shared.firstUnread[slot.Key] == 0:
-			shared.addReader(s.subscribers.byIndex[slot.Key])
+			continue
 		}
-	}
-	if shared != nil {
-		s.sharedWidth = max(s.sharedWidth, shared.readerCount)
-		if shared.readerCount == 0 { // All subscribers are passive.
-			delete(s.sharedQueues, index)
-		}
+		subscriber := s.subscribers.byIndex[slot.Key]
+		subscriber.queueChange(p, effect.chunks, isImmutable)
+		subscriber.summary.Add(effect.difference)
+		subscriber.notify()
 	}
 }

@@ -35,7 +35,20 @@ func (s *Store) CountInterned() (count int) {
 }
 
 // SetMinSharedViewCount replaces the number of views from which a partition gets a shared queue.
-func (s *Store) SetMinSharedViewCount(count int) { s.minSharedViewCount = count }
+func (s *Store) SetMinSharedViewCount(count int) { s.shared.limits.minViewCount = count }
 
-// CountSharedQueues returns the number of partitions that have a shared queue.
-func (s *Store) CountSharedQueues() int { return len(s.sharedQueues) }
+// ShrinkSharedQueues makes short runs evict and trim shared queues, and pack them in several ranges.
+func (s *Store) ShrinkSharedQueues() {
+	limits := &s.shared.limits
+	limits.slotCount, limits.minIdleDistance, limits.minLogLength, limits.maxRangeLength = 6, 32, 16, 8
+}
+
+// CountPackedEntries returns the number of puts and deletions that the present shared queues have packed.
+func (s *Store) CountPackedEntries() (count int) {
+	for _, q := range s.shared.queues {
+		if q != nil {
+			count += q.packedCount
+		}
+	}
+	return count
+}

@@ -32,7 +32,8 @@ const (
 	recordEdgeRemoval
 	// recordRegistration added or removed the hypervisor whose ID is the payload.
 	recordRegistration
-	// recordCrossing moved the partition into or out of the views of passive subscribers.
+	// recordCrossing makes passive subscribers that lack the version previous get the whole partition, or
+	// its drop. The partition has entered or left their views, or has lost its sharedQueue.
 	recordCrossing
 	// recordFirstChunk has the first chunk of a change of entries as its payload.
 	// previous is the low half of the partition's digest before the change.
@@ -104,6 +105,8 @@ func (h *history) getPayload(index int) []byte {
 	found := h.getRecord(index)
 	return h.segments[segmentIndex].payloads[found.payloadOffset:][:found.payloadSize]
 }
+
+func (h *history) getNextSequence() uint64 { return h.firstSequence + uint64(h.recordCount) }
 
 // append copies payload, which must be shorter than 64 KiB.
 func (h *history) append(added record, payload []byte) (sequence uint64) {

@@ -24,9 +24,13 @@ type partition struct {
 	kind entry.PartitionKind
 	// isRoot and hasImage tell whether Store.hypervisors and Store.images have the partition.
 	isRoot, hasImage bool
+	// sharedSlot is 1 + the slot of the partition's sharedQueue, or 0.
+	sharedSlot uint8
 }
 
 func (p *partition) getID() entry.PartitionID { return entry.NewPartitionID(p.kind, p.number) }
+
+func (p *partition) getSharedSlot() int { return int(p.sharedSlot) - 1 }
 
 func (p *partition) isUsed() bool {
 	return p.entries.Len()+p.children.Len()+p.parents.Len() > 0 || p.isRoot

@@ -25,8 +25,9 @@ func (d delivery) getDistance() uint64 { return uint64(d) & maxDistance }
 
 // passiveView is all that a change writes for a passive subscriber.
 type passiveView struct {
+	// summary and the deliveries omit the partitions with a sharedQueue.
 	summary entry.Summary
-	// lastPosition is that of the last delivery, which is from changedVersion. It is 0 before the first.
+	// lastPosition is that of the last delivery, or 0. changedVersion is the latest that the deliveries are from.
 	lastPosition, changedVersion uint64
 	// startVersion is the store's version at the subscription.
 	startVersion uint64
@@ -62,7 +63,7 @@ func (l *deliveryLog) append(view *passiveView, sequence, version uint64) {
 	if l.count++; view.lastPosition != 0 {
 		added |= delivery(min(l.count-view.lastPosition, maxDistance))
 	}
-	view.lastPosition, view.changedVersion = l.count, version
+	view.lastPosition, view.changedVersion = l.count, max(view.changedVersion, version)
 	if l.count <= deliveryLogLength {
 		l.deliveries = append(l.deliveries, added)
 	} else {
@@ -73,27 +74,35 @@ func (l *deliveryLog) append(view *passiveView, sequence, version uint64) {
 // SubscribePassively follows hypervisor's view from the store's version on, without a snapshot or a queue.
 // Pass the result only to GetChangedVersion, ReplayChanges, Activate and Unsubscribe.
 func (s *Store) SubscribePassively(hypervisor string) *Subscriber {
-	subscriber, view := &Subscriber{}, passiveView{startVersion: s.version, isPassive: true}
+	subscriber, l := &Subscriber{shared: &s.shared}, &s.deliveryLog
 	s.subscribers.add(hypervisor, subscriber)
-	for _, index := range s.changeReferences(subscriber, s.roots[hypervisor], 1) {
-		view.summary.Add(s.partitions.get(index).getSummary())
-	}
-	l := &s.deliveryLog
 	l.views = append(l.views, make([]passiveView, len(s.subscribers.byIndex)-len(l.views))...)
-	l.views[subscriber.index] = view
+	view := &l.views[subscriber.index]
+	*view = passiveView{startVersion: s.version, isPassive: true}
+	for _, index := range s.changeReferences(subscriber, s.roots[hypervisor], 1) {
+		p := s.partitions.get(index)
+		view.summary.Add(p.getSummary())
+		if p.sharedSlot != 0 {
+			s.joinSharedQueue(subscriber, p.getSharedSlot())
+		}
+	}
 	return subscriber
 }
 
 // GetChangedVersion returns the last version that has changed a passive subscriber's view, or 0.
 func (s *Store) GetChangedVersion(subscriber *Subscriber) uint64 {
-	return s.deliveryLog.views[subscriber.index].changedVersion
+	version := s.deliveryLog.views[subscriber.index].changedVersion
+	for slot := range subscriber.sharedSlots.all {
+		version = max(version, s.shared.queues[slot].lastVersion)
+	}
+	return version
 }
 
 // ReplayChanges returns the changes of a passive subscriber's view after baseVersion, which lead to the store's version from any since
 // baseVersion. They are appended to buffer and valid until the next call. It fails if they exceed maxSize bytes, or are not all known.
 func (s *Store) ReplayChanges(subscriber *Subscriber, baseVersion uint64, maxSize int, buffer []entry.Chunk) (changes Changes, isComplete bool) {
 	replayed := &s.deliveryLog.replayed
-	replayed.index = subscriber.index
+	replayed.index, replayed.sharedSlots, replayed.shared = subscriber.index, subscriber.sharedSlots, &s.shared
 	if !s.queueDeliveries(replayed, baseVersion, maxSize) || replayed.GetQueuedSize() > maxSize {
 		*replayed = Subscriber{}
 		return Changes{}, false
@@ -102,13 +111,16 @@ func (s *Store) ReplayChanges(subscriber *Subscriber, baseVersion uint64, maxSiz
 }
 
 // Activate makes a passive subscriber an ordinary one, whose queue starts with the changes after baseVersion. It changes
-// nothing and returns false if they are not all known, or exceed maxSize bytes without the partitions that have entered the view.
+// nothing and returns false if they are not all known, or exceed maxSize bytes without those of shared queues and the partitions that have entered the view.
 func (s *Store) Activate(subscriber *Subscriber, baseVersion uint64, maxSize int, notify func()) bool {
 	if !s.queueDeliveries(subscriber, baseVersion, maxSize) {
 		return false
 	}
-	subscriber.notify, subscriber.heldCount = notify, uint32(subscriber.summary.Count)
+	subscriber.notify, subscriber.heldCount = notify, uint32(s.shared.addSummaries(subscriber.summary, subscriber.sharedSlots).Count)
 	s.deliveryLog.views[subscriber.index] = passiveView{}
+	for slot := range subscriber.sharedSlots.all {
+		s.shared.queues[slot].addReader(subscriber, slot)
+	}
 	return true
 }
 
@@ -119,11 +131,18 @@ func (s *Store) queueDeliveries(target *Subscriber, baseVersion uint64, maxSize 
 	if !s.listDeliveries(view, baseVersion, maxSize) {
 		return false
 	}
-	target.summary = view.summary
+	target.summary, target.takenVersion = view.summary, baseVersion
+	for slot := range target.sharedSlots.all {
+		if s.shared.queues[slot].lastVersion > baseVersion {
+			target.unreadSlots.add(slot)
+		}
+	}
 	for _, sequence := range slices.Backward(l.sequences) {
 		index := int(sequence - h.firstSequence)
 		if change := h.getRecord(index); change.kind == recordCrossing {
-			s.deferByID(target, change.partition)
+			if change.previous > baseVersion {
+				s.deferByID(target, change.partition)
+			}
 			continue
 		}
 		for end := h.findChangeEnd(index); index < end; index++ {

@@ -17,7 +17,7 @@ import (
 // Each agent follows a passive subscriber by replays that overlap at random, until the subscriber is activated.
 func TestReplayLeadsToTheComputedViewFromAnyVersionOfItsRange(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			random, generator, state, store := rand.New(rand.NewPCG(seed, 0)), intenttest.NewGenerator(seed), intent.NewState(), view.NewStore(1, 0, nil)
@@ -27,13 +27,16 @@ func TestReplayLeadsToTheComputedViewFromAnyVersionOfItsRange(t *testing.T) {
 			if seed >= 2 {
 				store.SetMinSharedViewCount(1)
 			}
+			if seed >= 4 {
+				store.ShrinkSharedQueues()
+			}
 			type follower struct {
 				modelAgent
 				passive               *view.Subscriber
 				startVersion, version uint64
 			}
 			var followers []follower
-			for range 1 + 9*(seed/2) { // With many subscribers, changeViews takes them together.
+			for range 1 + 9*(seed/2%2) { // With many subscribers, changeViews takes them together.
 				for _, hypervisor := range intenttest.ListHypervisors() {
 					followers = append(followers, follower{modelAgent: modelAgent{hypervisor: hypervisor}})
 				}
@@ -78,6 +81,7 @@ func TestReplayFailsUnlessEveryChangeIsKnownAndFits(t *testing.T) {
 	// newStore returns a function that changes the view of subscriberCount passive subscribers, and the first of them.
 	newStore := func(subscriberCount int) (store *view.Store, first *view.Subscriber, applyChanges func(count int)) {
 		store = view.NewStore(1, 0, nil)
+		store.SetMinSharedViewCount(math.MaxInt)
 		store.Apply(1, &view.Update{AddedRoots: []view.Root{{Hypervisor: "hv-0", Partition: root}}})
 		first = store.SubscribePassively("hv-0")
 		for range subscriberCount - 1 {

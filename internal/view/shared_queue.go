@@ -1,106 +1,140 @@
 package view
 
 import (
+	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-const (
-	// defaultMinSharedViewCount is the number of views from which a partition gets a sharedQueue.
-	defaultMinSharedViewCount = 128
-	// maxSharedQueueSize is the size in bytes above which a sharedQueue is copied to all of its readers.
-	// With one more change, it is within the size of a chunk.
-	maxSharedQueueSize = 15_000
-)
+// overlapDivisor bounds the changes that a reader gets again, as a part of those that it lacks.
+const overlapDivisor = 8
 
-// sharedQueue holds the recent changes of one partition that is in many views. A subscriber copies its part
-// when it needs it, so only the first change since then touches the subscriber's memory. See journal/region.md.
-//
-// A sharedQueue exists only while it has a reader, and its partition is not empty.
+// maxCachedRangeCount bounds sharedQueue.sealedRanges.
+const maxCachedRangeCount = 128
+
+// sharedQueue holds the recent changes of one busy partition that is in many views. A change costs nothing for a subscriber
+// that has yet to read an earlier one, and a range of changes is packed once for all that lack it. See journal/region.md.
 type sharedQueue struct {
-	partition partitionIndex
-	// blocks only grows, so the subscribers' queues can refer to parts of it.
-	blocks entry.Chunk
-	// difference is the sum of the changes' differences.
-	difference entry.Summary
-	// starts has the size of blocks and the difference before each change.
-	starts []sharedStart
-	// firstUnread, indexed by Subscriber.index, has 1 + the index in starts of a reader's first change, and 0 for other subscribers.
-	firstUnread []uint16
+	partition *partition
+	limits    *sharingLimits
+	// summary is the partition's, as of lastVersion.
+	summary     entry.Summary
+	lastVersion uint64
+	// readerCount counts the subscribers with the partition that are not passive.
 	readerCount int
+	// currentReaders is a bit set of those without unread changes, by Subscriber.index.
+	currentReaders []uint64
+
+	log entry.ChangeLog
+	// starts has the position in log of each change.
+	starts []changeStart
+	// droppedVersion is that of the last change that log no longer has.
+	droppedVersion uint64
+
+	// openRanges end at the end of log, and sealedRanges at a rounded position.
+	openRanges, sealedRanges []packedRange
+	// lastChunks is the last result of packChangesAfter, for lastBaseVersion, or is empty.
+	lastChunks      []entry.Chunk
+	lastBaseVersion uint64
+	// packedCount is the sum of the lengths of all ranges that were packed.
+	packedCount int
 }
 
-type sharedStart struct {
-	offset     int
-	difference entry.Summary
+type changeStart struct {
+	version  uint64
+	position int
 }
 
-// GetSharedWidth returns the largest number of subscribers that have received one change of the
-// last Apply through a sharedQueue. Apply has not notified those that had an earlier change in it.
-func (s *Store) GetSharedWidth() int { return s.sharedWidth }
+type packedRange struct {
+	start, end int
+	chunks     []entry.Chunk
+}
 
-// shareEffect appends effect to the sharedQueue of the partition at index, and returns
-// that. It returns nil if the subscribers need the effect in their own queues.
-func (s *Store) shareEffect(index partitionIndex, effect *entryEffect) *sharedQueue {
-	p, shared := s.partitions.get(index), s.sharedQueues[index]
-	isSharable := p.entries.Len() > 0 && entry.GetSize(effect.chunks) <= maxCopiedSize
-	if shared != nil && (!isSharable || len(shared.blocks) > maxSharedQueueSize) {
-		for subscriberIndex, first := range shared.firstUnread {
-			if first != 0 {
-				s.copySharedQueue(s.subscribers.byIndex[subscriberIndex], shared)
-			}
+// appendChange adds effect, which is from version and neither creates nor empties the partition.
+func (q *sharedQueue) appendChange(version uint64, effect *entryEffect) {
+	// A reader that lacks more changes than the partition has entries gets the partition.
+	if length := max(q.limits.minLogLength, q.partition.entries.Len()); q.log.GetEnd()-q.log.GetStart() > 2*length {
+		count := sort.Search(len(q.starts)-1, func(index int) bool { return q.starts[index].position >= q.log.GetEnd()-length })
+		if count > 0 {
+			q.log.DropBefore(q.starts[count].position)
+			q.droppedVersion = q.starts[count-1].version
+			q.starts = slices.Delete(q.starts, 0, count)
 		}
-		shared = nil
 	}
-	if shared == nil {
-		if !isSharable || p.views.Len() < s.minSharedViewCount {
-			return nil
-		}
-		shared = &sharedQueue{partition: index}
-		s.sharedQueues[index] = shared
-	}
-	shared.starts = append(shared.starts, sharedStart{len(shared.blocks), shared.difference})
-	for _, chunk := range effect.chunks {
-		shared.blocks = append(shared.blocks, chunk...)
-	}
-	shared.difference.Add(effect.difference)
-	shared.firstUnread = append(shared.firstUnread, make([]uint16, len(s.subscribers.byIndex)-len(shared.firstUnread))...)
-	return shared
+	q.starts, q.lastVersion = append(q.starts, changeStart{version, q.log.GetEnd()}), version
+	q.log.Append(effect.chunks)
+	q.summary.Add(effect.difference)
+	clear(q.openRanges)
+	q.openRanges, q.lastChunks = q.openRanges[:0], q.lastChunks[:0]
 }
 
-// addReader makes subscriber read q from its last change on.
-func (q *sharedQueue) addReader(subscriber *Subscriber) {
-	q.firstUnread[subscriber.index] = uint16(len(q.starts))
+// packChangesAfter returns immutable blocks that lead to the partition's content from that at any version since baseVersion, which
+// must precede lastVersion. The slice is valid until the next call. It fails if some of those changes have been dropped.
+//
+// Each block states a whole value, so the range may start early. It starts at a position that is rounded in proportion to its length,
+// and a long one is split at another. Readers therefore share a few ranges, and a longer lag is packed less often.
+func (q *sharedQueue) packChangesAfter(baseVersion uint64) (chunks []entry.Chunk, isComplete bool) {
+	if baseVersion < q.droppedVersion {
+		return nil, false
+	}
+	if len(q.lastChunks) > 0 && q.lastBaseVersion == baseVersion {
+		return q.lastChunks, true
+	}
+	q.lastChunks, q.lastBaseVersion = q.lastChunks[:0], baseVersion
+	for start, end := q.findPositionAfter(baseVersion), q.log.GetEnd(); start < end; {
+		step := 1 << bits.Len(uint((end-start)/(2*overlapDivisor)))
+		ranges, rangeEnd := &q.openRanges, end
+		if end-start > q.limits.maxRangeLength {
+			ranges, rangeEnd = &q.sealedRanges, end&-step
+		}
+		q.lastChunks = append(q.lastChunks, q.packRange(ranges, max(start&-step, q.log.GetStart()), rangeEnd)...)
+		start = rangeEnd
+	}
+	return q.lastChunks, true
+}
+
+// findPositionAfter returns the position of the first change after baseVersion. Most readers lack only a few.
+func (q *sharedQueue) findPositionAfter(baseVersion uint64) int {
+	count := 1
+	for count < len(q.starts) && q.starts[len(q.starts)-count].version > baseVersion {
+		count *= 2
+	}
+	recent := q.starts[max(0, len(q.starts)-count):]
+	return recent[sort.Search(len(recent), func(index int) bool { return recent[index].version > baseVersion })].position
+}
+
+func (q *sharedQueue) packRange(cache *[]packedRange, start, end int) []entry.Chunk {
+	for _, cached := range slices.Backward(*cache) {
+		if cached.start == start && cached.end == end {
+			return cached.chunks
+		}
+	}
+	if len(*cache) == maxCachedRangeCount {
+		*cache = slices.Delete(*cache, 0, maxCachedRangeCount/2)
+	}
+	chunks := q.log.Pack(q.partition.getID(), start, end)
+	*cache, q.packedCount = append(*cache, packedRange{start, end, chunks}), q.packedCount+end-start
+	return chunks
+}
+
+// addReader counts subscriber, which is not passive, and for which q is in slot.
+func (q *sharedQueue) addReader(subscriber *Subscriber, slot int) {
 	q.readerCount++
-	subscriber.sharedQueues = append(subscriber.sharedQueues, q)
-	subscriber.notify()
-}
-
-// getUnread returns the changes in q that subscriber, a reader, lacks.
-func (q *sharedQueue) getUnread(subscriber *Subscriber) (blocks entry.Chunk, difference entry.Summary) {
-	start := &q.starts[q.firstUnread[subscriber.index]-1]
-	difference = q.difference
-	difference.Subtract(start.difference)
-	return slices.Clip(q.blocks[start.offset:]), difference
-}
-
-// copySharedQueue moves subscriber's part of shared to its own queue.
-func (s *Store) copySharedQueue(subscriber *Subscriber, shared *sharedQueue) {
-	blocks, difference := shared.getUnread(subscriber)
-	subscriber.queueChange(s.partitions.get(shared.partition), []entry.Chunk{blocks}, len(blocks) > maxCopiedSize, difference)
-	position := slices.Index(subscriber.sharedQueues, shared)
-	subscriber.sharedQueues = slices.Delete(subscriber.sharedQueues, position, position+1)
-	shared.firstUnread[subscriber.index] = 0
-	if shared.readerCount--; shared.readerCount == 0 {
-		delete(s.sharedQueues, shared.partition)
+	for len(q.currentReaders) <= int(subscriber.index/64) {
+		q.currentReaders = append(q.currentReaders, 0)
+	}
+	if !subscriber.unreadSlots.contains(slot) {
+		q.markCurrent(subscriber)
 	}
 }
 
-// copySharedQueues completes subscriber's queue and summary. It must precede any other use of them or of its backlog
-// that depends on the order of a partition's changes.
-func (s *Store) copySharedQueues(subscriber *Subscriber) {
-	for len(subscriber.sharedQueues) > 0 {
-		s.copySharedQueue(subscriber, subscriber.sharedQueues[len(subscriber.sharedQueues)-1])
-	}
+func (q *sharedQueue) removeReader(subscriber *Subscriber) {
+	q.readerCount--
+	q.currentReaders[subscriber.index/64] &^= 1 << (subscriber.index % 64)
+}
+
+func (q *sharedQueue) markCurrent(subscriber *Subscriber) {
+	q.currentReaders[subscriber.index/64] |= 1 << (subscriber.index % 64)
 }

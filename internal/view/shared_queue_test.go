@@ -11,6 +11,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/workload"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/view"
@@ -57,22 +58,63 @@ func TestWideChangesNotifyASubscriberOncePerSharedQueue(t *testing.T) {
 		}
 		store.applyOperations(change.Operations)
 		deliveryCount += store.GetSharedWidth()
-		if index%10 == 0 { // The other agents lag, so the shared queues overflow.
+		if index%10 == 0 { // The other agents lag, so their ranges are long.
 			agents[0].applyChanges(t, store.TakeChanges(agents[0].subscriber, nil), nil)
 		}
 	}
 	require.Greater(t, deliveryCount, 100_000)
 	require.Less(t, notificationCount, deliveryCount/2)
 
-	require.NotZero(t, store.CountSharedQueues())
 	store.Unsubscribe(agents[len(agents)-1].subscriber)
 	for index := range agents[:len(agents)-1] {
 		agents[index].applyChanges(t, store.TakeChanges(agents[index].subscriber, nil), nil)
 		require.False(t, agents[index].subscriber.HasChanges())
 	}
-	require.Zero(t, store.CountSharedQueues())
 	for _, agent := range agents[:5] {
 		requireComputedView(t, view.Compute(store.state.Snapshot(), agent.hypervisor), agent.getRecords())
+	}
+}
+
+// Each agent takes its changes at another version, as behind a saturated link. If a longer lag cost more, the backlog would never drain.
+func TestCostOfABusyPartitionFallsAsItsSubscribersLag(t *testing.T) {
+	t.Parallel()
+	const subscriberCount, portCount, changeCount = 512, 20_000, 8192
+	network := entry.NewPartitionID(entry.PartitionNetwork, 1)
+	getRecord := func(port int) entry.Record {
+		location := entry.MACLocation{MAC: entry.MAC(entry.MixBits(uint64(port)) >> 40), TunnelIP: entry.IP(entry.MixBits(uint64(-port)) >> 49)}
+		return entry.Record{Partition: network, Entry: location.Encode()}
+	}
+	measureCosts := func(lag int) (packedCount, byteCount int) {
+		store, initial := view.NewStore(1, 0, nil), &view.Update{}
+		for index := range subscriberCount {
+			root := entry.NewPartitionID(entry.PartitionLocalPorts, uint32(index+1))
+			initial.AddedRoots = append(initial.AddedRoots, view.Root{Hypervisor: fmt.Sprint(index), Partition: root})
+			initial.AddedDependencies = append(initial.AddedDependencies, view.Dependency{Parent: root, Child: network})
+		}
+		for port := range portCount {
+			initial.Added = append(initial.Added, getRecord(port))
+		}
+		store.Apply(1, initial)
+		subscribers := make([]*view.Subscriber, subscriberCount)
+		for index := range subscribers {
+			subscribers[index] = store.Subscribe(fmt.Sprint(index), newInventory(nil), func() {})
+			store.TakeChanges(subscribers[index], nil)
+		}
+		for number := range changeCount {
+			store.Apply(store.GetVersion()+1, &view.Update{Added: []entry.Record{getRecord(portCount + number)}})
+			for index := number * subscriberCount / lag; index < (number+1)*subscriberCount/lag; index++ {
+				byteCount += store.TakeChanges(subscribers[index%subscriberCount], nil).Compact().Size
+			}
+		}
+		return store.CountPackedEntries(), byteCount
+	}
+	previousByteCount := subscriberCount * changeCount * entry.EncodedSize * 3 / 4
+	for _, lag := range []int{16, 256, 4096} {
+		packedCount, byteCount := measureCosts(lag)
+		require.Positive(t, packedCount)
+		require.Less(t, packedCount, subscriberCount*changeCount/10, "the entries that were packed at a lag of %d changes", lag)
+		require.Less(t, byteCount, previousByteCount, "the bytes at a lag of %d changes", lag)
+		previousByteCount = byteCount
 	}
 }
 

@@ -34,10 +34,7 @@ type Store struct {
 	// minConcurrentSize is the number of records and dependencies from which Apply uses several goroutines.
 	minConcurrentSize int
 
-	sharedQueues map[partitionIndex]*sharedQueue
-	// minSharedViewCount is the number of views from which a partition gets a sharedQueue.
-	minSharedViewCount int
-	sharedWidth        int
+	shared sharedQueueSet
 
 	// enteredEntryCount is the Update.EnteredEntryCount of the update in progress.
 	enteredEntryCount int
@@ -49,8 +46,8 @@ type Store struct {
 	pending, crossed                      []partitionIndex
 	subscriberIndexes, crossedSubscribers []uint32
 	entryBuffers
-	chunks     []entry.Chunk
-	traversals [shardCount]traversal
+	chunks, sharedChunks []entry.Chunk
+	traversals           [shardCount]traversal
 }
 
 // NewStore returns a store at version with the content of state, which it consumes and which may be nil.
@@ -69,9 +66,7 @@ func NewStore(seed entry.Seed, version uint64, state *State) *Store {
 		history:     history{disabled: true},
 
 		minConcurrentSize: 4096,
-
-		sharedQueues:       map[partitionIndex]*sharedQueue{},
-		minSharedViewCount: defaultMinSharedViewCount,
+		shared:            sharedQueueSet{limits: defaultSharingLimits},
 	}
 	for shard := range store.viewArenas {
 		store.viewArenas[shard] = arena.New[uint32]()
@@ -88,7 +83,7 @@ func (s *Store) GetVersion() uint64 { return s.version }
 
 // Apply advances the store to version. The update may be nil.
 func (s *Store) Apply(version uint64, update *Update) {
-	s.version, s.sharedWidth = version, 0
+	s.version, s.shared.width = version, 0
 	s.history.dropOldest()
 	if update == nil {
 		return

@@ -54,9 +54,16 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 func (s *Store) SubscribeAll(subscriptions []Subscription) {
 	for index := range subscriptions {
 		subscription := &subscriptions[index]
-		subscription.Subscriber = &Subscriber{notify: subscription.Notify}
+		subscription.Subscriber = &Subscriber{notify: subscription.Notify, takenVersion: s.version, shared: &s.shared}
 		s.subscribers.add(subscription.Hypervisor, subscription.Subscriber)
 	}
+	defer func() {
+		for _, subscription := range subscriptions {
+			for slot := range subscription.Subscriber.sharedSlots.all {
+				s.joinSharedQueue(subscription.Subscriber, slot)
+			}
+		}
+	}()
 	traversals := s.traversals[:min(shardCount, runtime.GOMAXPROCS(0), (len(subscriptions)+1)/2)]
 	if len(traversals) <= 1 { // One pass takes about half as long as two.
 		for index, subscription := range subscriptions {
@@ -159,7 +166,7 @@ func (s *Store) traverseView(t *traversal, subscription *Subscription) {
 	}
 }
 
-// queueSnapshot writes only the subscription's subscriber and inventory.
+// queueSnapshot writes only the subscription's subscriber and inventory. The subscriber has yet to join its sharedSlots.
 func (s *Store) queueSnapshot(entered []partitionIndex, subscription *Subscription) {
 	subscriber, inventory := subscription.Subscriber, subscription.Inventory
 	if !inventory.acceptsPatches {
@@ -172,6 +179,9 @@ func (s *Store) queueSnapshot(entered []partitionIndex, subscription *Subscripti
 	for _, index := range entered {
 		p := s.partitions.get(index)
 		subscriber.summary.Add(p.getSummary())
+		if p.sharedSlot != 0 {
+			subscriber.sharedSlots.add(p.getSharedSlot())
+		}
 		digest, known := inventory.digests.Get([1]uint64{uint64(p.getID())})
 		if known && digest == p.digestLow {
 			snapshot.Keep(p.getID())

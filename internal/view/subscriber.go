@@ -27,9 +27,13 @@ type Subscriber struct {
 	index uint32
 	// heldCount is the number of entries in the view at the last TakeChanges.
 	heldCount uint32
-	// sharedQueues have further changes, which are not in summary yet.
-	sharedQueues []*sharedQueue
-	_            [40]byte
+	// sharedSlots has the shared queues of the view's partitions, which summary omits.
+	// unreadSlots has those with changes after takenVersion, which queue omits.
+	sharedSlots, unreadSlots slotSet
+	// takenVersion is that of the last TakeChanges, or of the subscription.
+	takenVersion uint64
+	shared       *sharedQueueSet
+	_            [32]byte
 }
 
 type subscriberSet struct {
@@ -69,12 +73,12 @@ type Changes struct {
 	Version uint64
 	// Summary describes the whole view at Version.
 	Summary entry.Summary
-	// Chunks ends with the chunks of images, from the index imageStart.
-	images     []image
-	imageStart int
+	// Chunks has packed ranges of shared queues from the index sharedStart, and the chunks of images from imageStart.
+	images                  []image
+	sharedStart, imageStart int
 }
 
-// Compact returns equivalent changes in packed blocks, in which only the tail of an
+// Compact returns equivalent changes in packed blocks, in which only a shared queue or the tail of an
 // image repeats a key. It leaves small changes as they are. It does not use the Store, so
 // call it outside of the Store's lock: it takes about a millisecond for a whole view.
 func (c Changes) Compact() Changes {
@@ -85,11 +89,12 @@ func (c Changes) Compact() Changes {
 	for _, whole := range c.images {
 		isReplaced[whole.id] = true
 	}
-	chunks := entry.Compact(c.Chunks[:c.imageStart], func(id entry.PartitionID) bool { return isReplaced[id] })
+	chunks := entry.Compact(c.Chunks[:c.sharedStart], func(id entry.PartitionID) bool { return isReplaced[id] })
+	chunks = append(chunks, c.Chunks[c.sharedStart:c.imageStart]...)
 	for _, whole := range c.images {
 		chunks = append(append(chunks, whole.getPacked()...), entry.Compact(whole.tail, nil)...)
 	}
-	return Changes{Chunks: chunks, Size: entry.GetSize(chunks), Version: c.Version, Summary: c.Summary, imageStart: len(chunks)}
+	return Changes{Chunks: chunks, Size: entry.GetSize(chunks), Version: c.Version, Summary: c.Summary, sharedStart: len(chunks), imageStart: len(chunks)}
 }
 
 // Inventory is what an agent already has. The zero value asks for every entry.
@@ -132,7 +137,9 @@ func NewInventory(partitions, digests []uint64, acceptsPatches bool) *Inventory 
 
 // Unsubscribe removes subscriber. Call it once.
 func (s *Store) Unsubscribe(subscriber *Subscriber) {
-	s.copySharedQueues(subscriber)
+	for slot := range subscriber.sharedSlots.all {
+		s.leaveSharedQueue(subscriber, slot)
+	}
 	s.changeReferences(subscriber, s.roots[s.subscribers.hypervisors[subscriber]], -1)
 	s.subscribers.remove(subscriber)
 	if passive := s.deliveryLog.findView(subscriber.index); passive != nil {
@@ -143,12 +150,13 @@ func (s *Store) Unsubscribe(subscriber *Subscriber) {
 // TakeChanges empties subscriber's queue, appending its chunks to buffer, which
 // must be empty. They are valid until the next call for subscriber.
 func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Changes {
-	s.copySharedQueues(subscriber)
-	changes := Changes{Version: s.version, Summary: subscriber.summary}
+	changes := Changes{Version: s.version, Summary: s.shared.addSummaries(subscriber.summary, subscriber.sharedSlots)}
+	s.sharedChunks = s.takeSharedChanges(subscriber, s.sharedChunks[:0])
 	if subscriber.backlog != nil {
 		changes.images, subscriber.backlog = s.encodeDeferred(subscriber), nil
 	}
-	changes.Chunks, subscriber.heldCount = subscriber.queue.Flush(buffer), uint32(subscriber.summary.Count)
+	changes.Chunks, subscriber.heldCount = subscriber.queue.Flush(buffer), uint32(changes.Summary.Count)
+	changes.sharedStart, changes.Chunks = len(changes.Chunks), append(changes.Chunks, s.sharedChunks...)
 	changes.imageStart = len(changes.Chunks)
 	for _, whole := range changes.images {
 		changes.Chunks = append(append(changes.Chunks, whole.chunks...), whole.tail...)
@@ -159,7 +167,7 @@ func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Change
 
 // HasChanges reports whether the queue is not empty.
 func (u *Subscriber) HasChanges() bool {
-	return u.queue.GetSize() > 0 || u.backlog != nil || len(u.sharedQueues) > 0
+	return u.queue.GetSize() > 0 || u.backlog != nil || u.unreadSlots != 0
 }
 
 // IsLarge reports whether the queue exceeds MaxSmallQueueSize.
@@ -178,25 +186,29 @@ func (u *Subscriber) getOwnSize() int {
 // GetQueuedSize estimates the number of bytes that TakeChanges would return.
 func (u *Subscriber) GetQueuedSize() int {
 	size := u.getOwnSize()
-	for _, shared := range u.sharedQueues {
-		blocks, _ := shared.getUnread(u)
-		size += len(blocks)
+	for slot := range u.unreadSlots.all {
+		if q := u.shared.queues[slot]; u.isDeferred(q.partition) {
+			continue
+		} else if chunks, isComplete := q.packChangesAfter(u.takenVersion); isComplete {
+			size += entry.GetSize(chunks)
+		} else {
+			size += q.partition.getSize()
+		}
 	}
 	return size
 }
 
-// queueChange adds chunks, which change p and the view's summary by difference. isShared says that they are immutable and large.
-func (u *Subscriber) queueChange(p *partition, chunks []entry.Chunk, isShared bool, difference entry.Summary) {
+// queueChange adds chunks, which change p. isImmutable says that they need no copy.
+func (u *Subscriber) queueChange(p *partition, chunks []entry.Chunk, isImmutable bool) {
 	switch {
 	case (u.backlog != nil || u.queue.GetSize() > MaxSmallQueueSize) && !u.admitChange(p, chunks):
-	case isShared:
+	case isImmutable:
 		u.queue.ShareChunks(chunks)
 	default:
 		for _, chunk := range chunks {
 			u.queue.CopyChunk(chunk)
 		}
 	}
-	u.summary.Add(difference)
 }
 
 // changeView adds difference, 1 or -1, to the references to a partition, and queues those that thereby enter or leave the view.
@@ -227,16 +239,22 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 	// The content of a small partition is collected once, for the first subscriber that copies it.
 	var entries []entry.Entry
 	for _, subscriberIndex := range subscriberIndexes {
+		switch {
+		case p.sharedSlot == 0:
+		case isEntering:
+			s.joinSharedQueue(s.subscribers.byIndex[subscriberIndex], p.getSharedSlot())
+		default:
+			s.leaveSharedQueue(s.subscribers.byIndex[subscriberIndex], p.getSharedSlot())
+		}
 		if passive := s.deliveryLog.findView(subscriberIndex); passive != nil {
 			if sequence == 0 {
-				sequence = s.history.append(record{version: s.version, partition: p.getID(), kind: recordCrossing}, nil)
+				sequence = s.history.append(record{version: s.version, partition: p.getID(), kind: recordCrossing, previous: s.version}, nil)
 			}
 			passive.summary.Add(summaryDifference)
 			s.deliveryLog.append(passive, sequence, s.version)
 			continue
 		}
 		subscriber := s.subscribers.byIndex[subscriberIndex]
-		s.copySharedQueues(subscriber)
 		switch {
 		case subscriber.isDeferred(p) || isEntering && (p.getSize() > maxCopiedSize || subscriber.isFull()):
 			subscriber.deferCrossing(p, isEntering)

@@ -148,6 +148,9 @@ func checkSubscribers(t *testing.T, seed uint64, hypervisors []string, requests 
 	if seed%4 >= 2 || seed == 9 {
 		store.SetMinSharedViewCount(1 + len(hypervisors)/20)
 	}
+	if seed%8 >= 6 || seed == 9 {
+		store.ShrinkSharedQueues()
+	}
 	store.SetMaxHistorySize(len(hypervisors) * len(requests) * 8) // Some agents outlast it.
 	var update view.Update
 	for requestIndex, request := range requests {
