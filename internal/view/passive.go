@@ -131,7 +131,8 @@ func (s *Store) queueDeliveries(target *Subscriber, baseVersion uint64, maxSize 
 	if !s.listDeliveries(view, baseVersion, maxSize) {
 		return false
 	}
-	target.summary, target.takenVersion = view.summary, baseVersion
+	// The agent may be ahead of this replica.
+	target.summary, target.takenVersion = view.summary, min(baseVersion, s.version)
 	for slot := range target.sharedSlots.all {
 		if s.shared.queues[slot].lastVersion > baseVersion {
 			target.unreadSlots.add(slot)

@@ -116,3 +116,22 @@ func TestReplayFailsUnlessEveryChangeIsKnownAndFits(t *testing.T) {
 	require.False(t, canReplay(store, subscriber, 513, math.MaxInt), "the log has overwritten the delivery")
 	require.True(t, canReplay(store, subscriber, 511, math.MaxInt))
 }
+
+func TestActivationByAnAgentAheadOfTheStoreGetsLaterSharedChanges(t *testing.T) {
+	root, store := entry.NewPartitionID(entry.PartitionLocalPorts, 1), view.NewStore(1, 0, nil)
+	store.SetMinSharedViewCount(1)
+	store.Apply(1, &view.Update{AddedRoots: []view.Root{{Hypervisor: "hv-0", Partition: root}}})
+	subscriber, agent := store.SubscribePassively("hv-0"), modelAgent{hypervisor: "hv-0"}
+	applyChange := func() {
+		version := store.GetVersion() + 1
+		store.Apply(version, &view.Update{Added: []entry.Record{{Partition: root, Entry: entry.Entry{Key: version}}}})
+	}
+	for range 3 {
+		applyChange()
+	}
+	agent.subscribe(store)
+	agent.takeSnapshot(t, store)
+	require.True(t, store.Activate(subscriber, store.GetVersion()+10, math.MaxInt, func() {}))
+	applyChange()
+	agent.applyChanges(t, store.TakeChanges(subscriber, nil), nil)
+}
