@@ -58,6 +58,7 @@ public_network_id = {public_network_id}
 [network-feature-enabled]
 api_extensions = {extensions}
 ipv6 = true
+ipv6_subnet_attributes = true
 port_security = true
 [service_available]
 neutron = true
