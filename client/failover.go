@@ -23,7 +23,8 @@ const defaultWaitTimeout = 5 * time.Second
 // Only procedures without an effect are hedged: a delayed copy of any other could undo a later change.
 var (
 	unaryReads = []string{
-		api.IntentServiceGetProcedure, api.IntentServiceListProcedure, api.IntentServiceWaitForVersionProcedure, api.IntentServiceWaitForPortProcedure,
+		api.IntentServiceGetProcedure, api.IntentServiceBatchGetProcedure, api.IntentServiceListProcedure,
+		api.IntentServiceWaitForVersionProcedure, api.IntentServiceWaitForPortProcedure,
 		api.ClusterServiceGetStatusProcedure, api.ClusterServiceGetLocalStatusProcedure, api.QuotaServiceListQuotasProcedure,
 		api.SwitchServiceListAgentsProcedure, api.SwitchServiceListFlowsProcedure, api.SwitchServiceTraceProcedure, api.SwitchServiceVerifyProcedure,
 	}

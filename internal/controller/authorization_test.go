@@ -23,7 +23,7 @@ func TestEveryMethodAdmitsExactlyItsRoles(t *testing.T) {
 		return
 	}
 	f := startFixture(t, cluster.Options{VoterCount: 1})
-	reads := strings.Fields("GetStatus GetLocalStatus WatchRouting Get List Watch WatchPortStatus WaitForPort WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
+	reads := strings.Fields("GetStatus GetLocalStatus WatchRouting Get BatchGet List Watch WatchPortStatus WaitForPort WaitForVersion ListAgents ListFlows StreamFlows Trace Verify ListQuotas")
 	expectedMethods := map[pki.Role][]string{
 		pki.RoleAgent:      nil,
 		pki.RoleController: strings.Fields("GetStatus GetLocalStatus WatchRouting GetReport FindCaller WaitForSwitches ListSwitchStates QuerySwitches ListWitnesses"),

@@ -42,7 +42,7 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 	routing := apiserver.Policy{Roles: monitors, Pool: &apiserver.Pool{MaxCalls: maxRoutingWatches, MaxBytes: 8 << 20}, Diagnostic: true, IsWatch: true}
 	read := apiserver.Policy{Roles: readers, Pool: &limits.readPool}
 	watch := apiserver.Policy{Roles: readers, Pool: &limits.watchPool, IsWatch: true}
-	verify := apiserver.Policy{Roles: readers, Pool: &limits.readPool, MaxRequestBytes: maxNameListBytes}
+	readByNames := apiserver.Policy{Roles: readers, Pool: &limits.readPool, MaxRequestBytes: maxNameListBytes}
 	wait := apiserver.Policy{Roles: readers, Pool: &limits.waitPool, MaxRequestBytes: maxNameListBytes}
 	write := apiserver.Policy{Roles: writers, Pool: &limits.writePool, MaxRequestBytes: apiserver.MaxRequestBytes, HoldsDecodeGate: true, HasEffect: true}
 	stream := apiserver.Policy{Roles: writers, Pool: &limits.streamPool, MaxRequestBytes: apiserver.MaxStreamMessageBytes, HoldsDecodeGate: true, Streaming: true}
@@ -63,6 +63,7 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 		api.IntentServiceApplyProcedure:           write,
 		api.IntentServiceApplyStreamProcedure:     stream,
 		api.IntentServiceGetProcedure:             read,
+		api.IntentServiceBatchGetProcedure:        readByNames,
 		api.IntentServiceListProcedure:            read,
 		api.IntentServiceWatchProcedure:           watch,
 		api.IntentServiceWatchPortStatusProcedure: watch,
@@ -91,7 +92,7 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 		api.SwitchServiceListFlowsProcedure:      read,
 		api.SwitchServiceStreamFlowsProcedure:    read,
 		api.SwitchServiceTraceProcedure:          read,
-		api.SwitchServiceVerifyProcedure:         verify,
+		api.SwitchServiceVerifyProcedure:         readByNames,
 		api.SwitchServiceSetMaintenanceProcedure: hypervisorMaintenance,
 		api.SwitchServiceAdoptProcedure:          adopt,
 

@@ -600,6 +600,122 @@ func (x *GetResponse) GetPortStatus() *PortStatus {
 	return nil
 }
 
+type BatchGetRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// At most 1,000.
+	Ids           []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchGetRequest) Reset() {
+	*x = BatchGetRequest{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchGetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchGetRequest) ProtoMessage() {}
+
+func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchGetRequest.ProtoReflect.Descriptor instead.
+func (*BatchGetRequest) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BatchGetRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *BatchGetRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type BatchGetResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that exist, in the order of ids.
+	Resources []*Resource `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`
+	// The intent version that was read.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The last ids of the request, if their resources did not fit into 3 MiB. Send them again.
+	UnreadIds     []string `protobuf:"bytes,3,rep,name=unread_ids,json=unreadIds,proto3" json:"unread_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchGetResponse) Reset() {
+	*x = BatchGetResponse{}
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchGetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchGetResponse) ProtoMessage() {}
+
+func (x *BatchGetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchGetResponse.ProtoReflect.Descriptor instead.
+func (*BatchGetResponse) Descriptor() ([]byte, []int) {
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BatchGetResponse) GetResources() []*Resource {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *BatchGetResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *BatchGetResponse) GetUnreadIds() []string {
+	if x != nil {
+		return x.UnreadIds
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty lists every kind.
@@ -625,7 +741,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +753,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[10]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +766,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{10}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRequest) GetKind() string {
@@ -747,7 +863,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +875,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[11]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +888,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{11}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListResponse) GetResources() []*Resource {
@@ -834,7 +950,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +962,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[12]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +975,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{12}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchRequest) GetFromVersion() uint64 {
@@ -947,7 +1063,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1075,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[13]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1088,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{13}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchResponse) GetTransactions() []*WatchedTransaction {
@@ -1011,7 +1127,7 @@ type WatchedTransaction struct {
 
 func (x *WatchedTransaction) Reset() {
 	*x = WatchedTransaction{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1139,7 @@ func (x *WatchedTransaction) String() string {
 func (*WatchedTransaction) ProtoMessage() {}
 
 func (x *WatchedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[14]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1152,7 @@ func (x *WatchedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchedTransaction.ProtoReflect.Descriptor instead.
 func (*WatchedTransaction) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{14}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchedTransaction) GetVersion() uint64 {
@@ -1082,7 +1198,7 @@ type WatchPortStatusResponse struct {
 
 func (x *WatchPortStatusResponse) Reset() {
 	*x = WatchPortStatusResponse{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1210,7 @@ func (x *WatchPortStatusResponse) String() string {
 func (*WatchPortStatusResponse) ProtoMessage() {}
 
 func (x *WatchPortStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[15]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1223,7 @@ func (x *WatchPortStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPortStatusResponse.ProtoReflect.Descriptor instead.
 func (*WatchPortStatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{15}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchPortStatusResponse) GetStatuses() []*PortStatus {
@@ -1149,7 +1265,7 @@ type WaitForPortRequest struct {
 
 func (x *WaitForPortRequest) Reset() {
 	*x = WaitForPortRequest{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1277,7 @@ func (x *WaitForPortRequest) String() string {
 func (*WaitForPortRequest) ProtoMessage() {}
 
 func (x *WaitForPortRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[16]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1290,7 @@ func (x *WaitForPortRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForPortRequest.ProtoReflect.Descriptor instead.
 func (*WaitForPortRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{16}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WaitForPortRequest) GetId() string {
@@ -1209,7 +1325,7 @@ type WaitForVersionRequest struct {
 
 func (x *WaitForVersionRequest) Reset() {
 	*x = WaitForVersionRequest{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[17]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1337,7 @@ func (x *WaitForVersionRequest) String() string {
 func (*WaitForVersionRequest) ProtoMessage() {}
 
 func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[17]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1350,7 @@ func (x *WaitForVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionRequest.ProtoReflect.Descriptor instead.
 func (*WaitForVersionRequest) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{17}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WaitForVersionRequest) GetVersion() uint64 {
@@ -1297,7 +1413,7 @@ type WaitForVersionResponse struct {
 
 func (x *WaitForVersionResponse) Reset() {
 	*x = WaitForVersionResponse{}
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[18]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1425,7 @@ func (x *WaitForVersionResponse) String() string {
 func (*WaitForVersionResponse) ProtoMessage() {}
 
 func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[18]
+	mi := &file_api_holdfast_v1_intent_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1438,7 @@ func (x *WaitForVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForVersionResponse.ProtoReflect.Descriptor instead.
 func (*WaitForVersionResponse) Descriptor() ([]byte, []int) {
-	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{18}
+	return file_api_holdfast_v1_intent_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WaitForVersionResponse) GetReached() bool {
@@ -1423,7 +1539,15 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\bresource\x18\x01 \x01(\v2\x15.holdfast.v1.ResourceR\bresource\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x128\n" +
 	"\vport_status\x18\x03 \x01(\v2\x17.holdfast.v1.PortStatusR\n" +
-	"portStatus\"\xa0\x03\n" +
+	"portStatus\"7\n" +
+	"\x0fBatchGetRequest\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\"\x80\x01\n" +
+	"\x10BatchGetResponse\x123\n" +
+	"\tresources\x18\x01 \x03(\v2\x15.holdfast.v1.ResourceR\tresources\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
+	"\n" +
+	"unread_ids\x18\x03 \x03(\tR\tunreadIds\"\xa0\x03\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -1505,11 +1629,12 @@ const file_api_holdfast_v1_intent_service_proto_rawDesc = "" +
 	"\n" +
 	"down_ports\x18\x06 \x03(\v2\x17.holdfast.v1.PortStatusR\tdownPorts\x12&\n" +
 	"\x0fdown_port_count\x18\a \x01(\rR\rdownPortCount\x12/\n" +
-	"\x13skipped_hypervisors\x18\b \x03(\tR\x12skippedHypervisors2\xd8\x04\n" +
+	"\x13skipped_hypervisors\x18\b \x03(\tR\x12skippedHypervisors2\xa1\x05\n" +
 	"\rIntentService\x12>\n" +
 	"\x05Apply\x12\x19.holdfast.v1.ApplyRequest\x1a\x1a.holdfast.v1.ApplyResponse\x12T\n" +
 	"\vApplyStream\x12\x1f.holdfast.v1.ApplyStreamRequest\x1a .holdfast.v1.ApplyStreamResponse(\x010\x01\x128\n" +
-	"\x03Get\x12\x17.holdfast.v1.GetRequest\x1a\x18.holdfast.v1.GetResponse\x12;\n" +
+	"\x03Get\x12\x17.holdfast.v1.GetRequest\x1a\x18.holdfast.v1.GetResponse\x12G\n" +
+	"\bBatchGet\x12\x1c.holdfast.v1.BatchGetRequest\x1a\x1d.holdfast.v1.BatchGetResponse\x12;\n" +
 	"\x04List\x12\x18.holdfast.v1.ListRequest\x1a\x19.holdfast.v1.ListResponse\x12@\n" +
 	"\x05Watch\x12\x19.holdfast.v1.WatchRequest\x1a\x1a.holdfast.v1.WatchResponse0\x01\x12T\n" +
 	"\x0fWatchPortStatus\x12\x19.holdfast.v1.WatchRequest\x1a$.holdfast.v1.WatchPortStatusResponse0\x01\x12G\n" +
@@ -1528,7 +1653,7 @@ func file_api_holdfast_v1_intent_service_proto_rawDescGZIP() []byte {
 	return file_api_holdfast_v1_intent_service_proto_rawDescData
 }
 
-var file_api_holdfast_v1_intent_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_holdfast_v1_intent_service_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_holdfast_v1_intent_service_proto_goTypes = []any{
 	(*ApplyResponse)(nil),           // 0: holdfast.v1.ApplyResponse
 	(*ApplyStreamRequest)(nil),      // 1: holdfast.v1.ApplyStreamRequest
@@ -1540,64 +1665,69 @@ var file_api_holdfast_v1_intent_service_proto_goTypes = []any{
 	(*ResourceChange)(nil),          // 7: holdfast.v1.ResourceChange
 	(*GetRequest)(nil),              // 8: holdfast.v1.GetRequest
 	(*GetResponse)(nil),             // 9: holdfast.v1.GetResponse
-	(*ListRequest)(nil),             // 10: holdfast.v1.ListRequest
-	(*ListResponse)(nil),            // 11: holdfast.v1.ListResponse
-	(*WatchRequest)(nil),            // 12: holdfast.v1.WatchRequest
-	(*WatchResponse)(nil),           // 13: holdfast.v1.WatchResponse
-	(*WatchedTransaction)(nil),      // 14: holdfast.v1.WatchedTransaction
-	(*WatchPortStatusResponse)(nil), // 15: holdfast.v1.WatchPortStatusResponse
-	(*WaitForPortRequest)(nil),      // 16: holdfast.v1.WaitForPortRequest
-	(*WaitForVersionRequest)(nil),   // 17: holdfast.v1.WaitForVersionRequest
-	(*WaitForVersionResponse)(nil),  // 18: holdfast.v1.WaitForVersionResponse
-	nil,                             // 19: holdfast.v1.ListRequest.LabelsEntry
-	nil,                             // 20: holdfast.v1.WatchRequest.LabelsEntry
-	(*ApplyRequest)(nil),            // 21: holdfast.v1.ApplyRequest
-	(*Resource)(nil),                // 22: holdfast.v1.Resource
-	(*PortStatus)(nil),              // 23: holdfast.v1.PortStatus
-	(*ResourceReference)(nil),       // 24: holdfast.v1.ResourceReference
-	(*SwitchProblem)(nil),           // 25: holdfast.v1.SwitchProblem
+	(*BatchGetRequest)(nil),         // 10: holdfast.v1.BatchGetRequest
+	(*BatchGetResponse)(nil),        // 11: holdfast.v1.BatchGetResponse
+	(*ListRequest)(nil),             // 12: holdfast.v1.ListRequest
+	(*ListResponse)(nil),            // 13: holdfast.v1.ListResponse
+	(*WatchRequest)(nil),            // 14: holdfast.v1.WatchRequest
+	(*WatchResponse)(nil),           // 15: holdfast.v1.WatchResponse
+	(*WatchedTransaction)(nil),      // 16: holdfast.v1.WatchedTransaction
+	(*WatchPortStatusResponse)(nil), // 17: holdfast.v1.WatchPortStatusResponse
+	(*WaitForPortRequest)(nil),      // 18: holdfast.v1.WaitForPortRequest
+	(*WaitForVersionRequest)(nil),   // 19: holdfast.v1.WaitForVersionRequest
+	(*WaitForVersionResponse)(nil),  // 20: holdfast.v1.WaitForVersionResponse
+	nil,                             // 21: holdfast.v1.ListRequest.LabelsEntry
+	nil,                             // 22: holdfast.v1.WatchRequest.LabelsEntry
+	(*ApplyRequest)(nil),            // 23: holdfast.v1.ApplyRequest
+	(*Resource)(nil),                // 24: holdfast.v1.Resource
+	(*PortStatus)(nil),              // 25: holdfast.v1.PortStatus
+	(*ResourceReference)(nil),       // 26: holdfast.v1.ResourceReference
+	(*SwitchProblem)(nil),           // 27: holdfast.v1.SwitchProblem
 }
 var file_api_holdfast_v1_intent_service_proto_depIdxs = []int32{
 	7,  // 0: holdfast.v1.ApplyResponse.changes:type_name -> holdfast.v1.ResourceChange
 	2,  // 1: holdfast.v1.ApplyStreamRequest.calls:type_name -> holdfast.v1.ApplyCall
-	21, // 2: holdfast.v1.ApplyCall.request:type_name -> holdfast.v1.ApplyRequest
+	23, // 2: holdfast.v1.ApplyCall.request:type_name -> holdfast.v1.ApplyRequest
 	4,  // 3: holdfast.v1.ApplyStreamResponse.results:type_name -> holdfast.v1.ApplyResult
 	5,  // 4: holdfast.v1.ApplyResult.error:type_name -> holdfast.v1.ApplyError
 	6,  // 5: holdfast.v1.ApplyError.refused:type_name -> holdfast.v1.Refused
-	22, // 6: holdfast.v1.ResourceChange.resource:type_name -> holdfast.v1.Resource
-	22, // 7: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
-	23, // 8: holdfast.v1.GetResponse.port_status:type_name -> holdfast.v1.PortStatus
-	19, // 9: holdfast.v1.ListRequest.labels:type_name -> holdfast.v1.ListRequest.LabelsEntry
-	22, // 10: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
-	23, // 11: holdfast.v1.ListResponse.port_statuses:type_name -> holdfast.v1.PortStatus
-	20, // 12: holdfast.v1.WatchRequest.labels:type_name -> holdfast.v1.WatchRequest.LabelsEntry
-	14, // 13: holdfast.v1.WatchResponse.transactions:type_name -> holdfast.v1.WatchedTransaction
-	7,  // 14: holdfast.v1.WatchedTransaction.changes:type_name -> holdfast.v1.ResourceChange
-	23, // 15: holdfast.v1.WatchPortStatusResponse.statuses:type_name -> holdfast.v1.PortStatus
-	24, // 16: holdfast.v1.WaitForVersionRequest.resources:type_name -> holdfast.v1.ResourceReference
-	25, // 17: holdfast.v1.WaitForVersionResponse.problems:type_name -> holdfast.v1.SwitchProblem
-	23, // 18: holdfast.v1.WaitForVersionResponse.down_ports:type_name -> holdfast.v1.PortStatus
-	21, // 19: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
-	1,  // 20: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
-	8,  // 21: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
-	10, // 22: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
-	12, // 23: holdfast.v1.IntentService.Watch:input_type -> holdfast.v1.WatchRequest
-	12, // 24: holdfast.v1.IntentService.WatchPortStatus:input_type -> holdfast.v1.WatchRequest
-	16, // 25: holdfast.v1.IntentService.WaitForPort:input_type -> holdfast.v1.WaitForPortRequest
-	17, // 26: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
-	0,  // 27: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
-	3,  // 28: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
-	9,  // 29: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
-	11, // 30: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
-	13, // 31: holdfast.v1.IntentService.Watch:output_type -> holdfast.v1.WatchResponse
-	15, // 32: holdfast.v1.IntentService.WatchPortStatus:output_type -> holdfast.v1.WatchPortStatusResponse
-	23, // 33: holdfast.v1.IntentService.WaitForPort:output_type -> holdfast.v1.PortStatus
-	18, // 34: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
-	27, // [27:35] is the sub-list for method output_type
-	19, // [19:27] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	24, // 6: holdfast.v1.ResourceChange.resource:type_name -> holdfast.v1.Resource
+	24, // 7: holdfast.v1.GetResponse.resource:type_name -> holdfast.v1.Resource
+	25, // 8: holdfast.v1.GetResponse.port_status:type_name -> holdfast.v1.PortStatus
+	24, // 9: holdfast.v1.BatchGetResponse.resources:type_name -> holdfast.v1.Resource
+	21, // 10: holdfast.v1.ListRequest.labels:type_name -> holdfast.v1.ListRequest.LabelsEntry
+	24, // 11: holdfast.v1.ListResponse.resources:type_name -> holdfast.v1.Resource
+	25, // 12: holdfast.v1.ListResponse.port_statuses:type_name -> holdfast.v1.PortStatus
+	22, // 13: holdfast.v1.WatchRequest.labels:type_name -> holdfast.v1.WatchRequest.LabelsEntry
+	16, // 14: holdfast.v1.WatchResponse.transactions:type_name -> holdfast.v1.WatchedTransaction
+	7,  // 15: holdfast.v1.WatchedTransaction.changes:type_name -> holdfast.v1.ResourceChange
+	25, // 16: holdfast.v1.WatchPortStatusResponse.statuses:type_name -> holdfast.v1.PortStatus
+	26, // 17: holdfast.v1.WaitForVersionRequest.resources:type_name -> holdfast.v1.ResourceReference
+	27, // 18: holdfast.v1.WaitForVersionResponse.problems:type_name -> holdfast.v1.SwitchProblem
+	25, // 19: holdfast.v1.WaitForVersionResponse.down_ports:type_name -> holdfast.v1.PortStatus
+	23, // 20: holdfast.v1.IntentService.Apply:input_type -> holdfast.v1.ApplyRequest
+	1,  // 21: holdfast.v1.IntentService.ApplyStream:input_type -> holdfast.v1.ApplyStreamRequest
+	8,  // 22: holdfast.v1.IntentService.Get:input_type -> holdfast.v1.GetRequest
+	10, // 23: holdfast.v1.IntentService.BatchGet:input_type -> holdfast.v1.BatchGetRequest
+	12, // 24: holdfast.v1.IntentService.List:input_type -> holdfast.v1.ListRequest
+	14, // 25: holdfast.v1.IntentService.Watch:input_type -> holdfast.v1.WatchRequest
+	14, // 26: holdfast.v1.IntentService.WatchPortStatus:input_type -> holdfast.v1.WatchRequest
+	18, // 27: holdfast.v1.IntentService.WaitForPort:input_type -> holdfast.v1.WaitForPortRequest
+	19, // 28: holdfast.v1.IntentService.WaitForVersion:input_type -> holdfast.v1.WaitForVersionRequest
+	0,  // 29: holdfast.v1.IntentService.Apply:output_type -> holdfast.v1.ApplyResponse
+	3,  // 30: holdfast.v1.IntentService.ApplyStream:output_type -> holdfast.v1.ApplyStreamResponse
+	9,  // 31: holdfast.v1.IntentService.Get:output_type -> holdfast.v1.GetResponse
+	11, // 32: holdfast.v1.IntentService.BatchGet:output_type -> holdfast.v1.BatchGetResponse
+	13, // 33: holdfast.v1.IntentService.List:output_type -> holdfast.v1.ListResponse
+	15, // 34: holdfast.v1.IntentService.Watch:output_type -> holdfast.v1.WatchResponse
+	17, // 35: holdfast.v1.IntentService.WatchPortStatus:output_type -> holdfast.v1.WatchPortStatusResponse
+	25, // 36: holdfast.v1.IntentService.WaitForPort:output_type -> holdfast.v1.PortStatus
+	20, // 37: holdfast.v1.IntentService.WaitForVersion:output_type -> holdfast.v1.WaitForVersionResponse
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_holdfast_v1_intent_service_proto_init() }
@@ -1607,14 +1737,14 @@ func file_api_holdfast_v1_intent_service_proto_init() {
 	}
 	file_api_holdfast_v1_resources_proto_init()
 	file_api_holdfast_v1_switch_service_proto_init()
-	file_api_holdfast_v1_intent_service_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_holdfast_v1_intent_service_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_holdfast_v1_intent_service_proto_rawDesc), len(file_api_holdfast_v1_intent_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

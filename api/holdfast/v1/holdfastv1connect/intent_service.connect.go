@@ -40,6 +40,8 @@ const (
 	IntentServiceApplyStreamProcedure = "/holdfast.v1.IntentService/ApplyStream"
 	// IntentServiceGetProcedure is the fully-qualified name of the IntentService's Get RPC.
 	IntentServiceGetProcedure = "/holdfast.v1.IntentService/Get"
+	// IntentServiceBatchGetProcedure is the fully-qualified name of the IntentService's BatchGet RPC.
+	IntentServiceBatchGetProcedure = "/holdfast.v1.IntentService/BatchGet"
 	// IntentServiceListProcedure is the fully-qualified name of the IntentService's List RPC.
 	IntentServiceListProcedure = "/holdfast.v1.IntentService/List"
 	// IntentServiceWatchProcedure is the fully-qualified name of the IntentService's Watch RPC.
@@ -74,6 +76,8 @@ type IntentServiceClient interface {
 	ApplyStream(context.Context) *connect.BidiStreamForClient[v1.ApplyStreamRequest, v1.ApplyStreamResponse]
 	// Get reads one resource, linearizably. It fails with not_found if there is none.
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
+	// BatchGet reads many resources of one kind, linearizably and at one version.
+	BatchGet(context.Context, *connect.Request[v1.BatchGetRequest]) (*connect.Response[v1.BatchGetResponse], error)
 	// List reads one page of resources ordered by kind and id. The first page is
 	// linearizable, and the later ones are read at its version, on any controller.
 	// A later page fails with out_of_range if this controller no longer has that version.
@@ -120,6 +124,12 @@ func NewIntentServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(intentServiceMethods.ByName("Get")),
 			connect.WithClientOptions(opts...),
 		),
+		batchGet: connect.NewClient[v1.BatchGetRequest, v1.BatchGetResponse](
+			httpClient,
+			baseURL+IntentServiceBatchGetProcedure,
+			connect.WithSchema(intentServiceMethods.ByName("BatchGet")),
+			connect.WithClientOptions(opts...),
+		),
 		list: connect.NewClient[v1.ListRequest, v1.ListResponse](
 			httpClient,
 			baseURL+IntentServiceListProcedure,
@@ -158,6 +168,7 @@ type intentServiceClient struct {
 	apply           *connect.Client[v1.ApplyRequest, v1.ApplyResponse]
 	applyStream     *connect.Client[v1.ApplyStreamRequest, v1.ApplyStreamResponse]
 	get             *connect.Client[v1.GetRequest, v1.GetResponse]
+	batchGet        *connect.Client[v1.BatchGetRequest, v1.BatchGetResponse]
 	list            *connect.Client[v1.ListRequest, v1.ListResponse]
 	watch           *connect.Client[v1.WatchRequest, v1.WatchResponse]
 	watchPortStatus *connect.Client[v1.WatchRequest, v1.WatchPortStatusResponse]
@@ -178,6 +189,11 @@ func (c *intentServiceClient) ApplyStream(ctx context.Context) *connect.BidiStre
 // Get calls holdfast.v1.IntentService.Get.
 func (c *intentServiceClient) Get(ctx context.Context, req *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error) {
 	return c.get.CallUnary(ctx, req)
+}
+
+// BatchGet calls holdfast.v1.IntentService.BatchGet.
+func (c *intentServiceClient) BatchGet(ctx context.Context, req *connect.Request[v1.BatchGetRequest]) (*connect.Response[v1.BatchGetResponse], error) {
+	return c.batchGet.CallUnary(ctx, req)
 }
 
 // List calls holdfast.v1.IntentService.List.
@@ -224,6 +240,8 @@ type IntentServiceHandler interface {
 	ApplyStream(context.Context, *connect.BidiStream[v1.ApplyStreamRequest, v1.ApplyStreamResponse]) error
 	// Get reads one resource, linearizably. It fails with not_found if there is none.
 	Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error)
+	// BatchGet reads many resources of one kind, linearizably and at one version.
+	BatchGet(context.Context, *connect.Request[v1.BatchGetRequest]) (*connect.Response[v1.BatchGetResponse], error)
 	// List reads one page of resources ordered by kind and id. The first page is
 	// linearizable, and the later ones are read at its version, on any controller.
 	// A later page fails with out_of_range if this controller no longer has that version.
@@ -266,6 +284,12 @@ func NewIntentServiceHandler(svc IntentServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(intentServiceMethods.ByName("Get")),
 		connect.WithHandlerOptions(opts...),
 	)
+	intentServiceBatchGetHandler := connect.NewUnaryHandler(
+		IntentServiceBatchGetProcedure,
+		svc.BatchGet,
+		connect.WithSchema(intentServiceMethods.ByName("BatchGet")),
+		connect.WithHandlerOptions(opts...),
+	)
 	intentServiceListHandler := connect.NewUnaryHandler(
 		IntentServiceListProcedure,
 		svc.List,
@@ -304,6 +328,8 @@ func NewIntentServiceHandler(svc IntentServiceHandler, opts ...connect.HandlerOp
 			intentServiceApplyStreamHandler.ServeHTTP(w, r)
 		case IntentServiceGetProcedure:
 			intentServiceGetHandler.ServeHTTP(w, r)
+		case IntentServiceBatchGetProcedure:
+			intentServiceBatchGetHandler.ServeHTTP(w, r)
 		case IntentServiceListProcedure:
 			intentServiceListHandler.ServeHTTP(w, r)
 		case IntentServiceWatchProcedure:
@@ -333,6 +359,10 @@ func (UnimplementedIntentServiceHandler) ApplyStream(context.Context, *connect.B
 
 func (UnimplementedIntentServiceHandler) Get(context.Context, *connect.Request[v1.GetRequest]) (*connect.Response[v1.GetResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.IntentService.Get is not implemented"))
+}
+
+func (UnimplementedIntentServiceHandler) BatchGet(context.Context, *connect.Request[v1.BatchGetRequest]) (*connect.Response[v1.BatchGetResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("holdfast.v1.IntentService.BatchGet is not implemented"))
 }
 
 func (UnimplementedIntentServiceHandler) List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
