@@ -17,6 +17,8 @@ from holdfast_neutron.tables import changes
 INTENT = "intent"
 # Neutron's status may be outdated.
 STATUS = "status"
+# Nova may lack the event for a port's status.
+NOVA = "nova"
 
 
 def add_keys(connection: Connection, queue: str, keys: Iterable[Key]) -> None:

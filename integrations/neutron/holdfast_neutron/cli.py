@@ -17,8 +17,8 @@ from holdfast_neutron.deployment import Deployment, open_deployment
 from holdfast_neutron.difference import Difference
 
 EXIT_SUCCESS, EXIT_DIFFERENT, EXIT_FAILURE = 0, 1, 2
-# A confirmation reads each resource by itself. More differences than this are not from changes in progress.
-MAX_CONFIRMED_DIFFERENCES = 2000
+# More differences than this are not from changes in progress.
+MAX_CONFIRMED_DIFFERENCES = 20_000
 POLL_INTERVAL_SECONDS = 0.2
 
 
@@ -86,6 +86,7 @@ def run_status(deployment: Deployment) -> int:
             holder = tables.get_variable(connection, lease_name).split()
             print(f"{queue} worker: {f'process {holder[1]} on {holder[0]}' if holder else 'none'}")
             print(f"{queue} queue: {change_queue.count_rows(connection, queue)}")
+        print(f"events for Nova: {change_queue.count_rows(connection, change_queue.NOVA)}")
         outage = tables.get_variable(connection, tables.OUTAGE)
     print(f"outage: {outage or 'none'}")
     return print_rejections(deployment) or (EXIT_DIFFERENT if outage else EXIT_SUCCESS)

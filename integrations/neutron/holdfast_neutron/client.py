@@ -2,7 +2,7 @@
 
 import json
 import ssl
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import urllib3
@@ -14,6 +14,7 @@ GET_TIMEOUT_SECONDS = 3
 # Above the 5 s for which a controller queues a write or a listing.
 CALL_TIMEOUT_SECONDS = 10
 PAGE_SIZE = 5000
+MAX_BATCH_GET_IDS = 1000
 HEADERS = {"Content-Type": "application/json"}
 # With these codes, the same request fails on every controller and has no effect.
 REJECTION_CODES = frozenset({"invalid_argument", "failed_precondition", "resource_exhausted", "not_found"})
@@ -49,6 +50,17 @@ class Client:
             if error.code != "not_found":
                 raise
             return None
+
+    def get_resources(self, kind: str, ids: Iterable[str]) -> dict[str, JSON]:
+        """Returns the Resource messages of those that exist, by ID."""
+        resources: dict[str, JSON] = {}
+        unread_ids = list(ids)
+        while unread_ids:
+            request = {"kind": kind, "ids": unread_ids[:MAX_BATCH_GET_IDS]}
+            response = self._read("IntentService/BatchGet", request, CALL_TIMEOUT_SECONDS)
+            resources |= {resource[kind]["id"]: resource for resource in response.get("resources", [])}
+            unread_ids = response.get("unread_ids", []) + unread_ids[MAX_BATCH_GET_IDS:]
+        return resources
 
     def list_pages(self, kind: str) -> Iterator[JSON]:
         request: JSON = {"kind": kind, "page_size": PAGE_SIZE}

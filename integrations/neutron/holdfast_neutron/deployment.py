@@ -7,9 +7,9 @@ from typing import Any
 from sqlalchemy.engine import Engine
 
 from holdfast_neutron import config, tables
-from holdfast_neutron.client import Client
+from holdfast_neutron.client import JSON, Client
 from holdfast_neutron.difference import OWNER_LABEL, Difference, find_difference
-from holdfast_neutron.kinds import Key
+from holdfast_neutron.kinds import Key, group_ids
 
 
 @dataclass(frozen=True)
@@ -23,9 +23,17 @@ class Deployment:
     def owner_labels(self) -> dict[str, str]:
         return {OWNER_LABEL: self.id}
 
+    def fetch_resources(self, keys: Collection[Key]) -> dict[Key, JSON]:
+        return {
+            Key(kind, resource_id): resource
+            for kind, ids in group_ids(keys).items()
+            for resource_id, resource in self.client.get_resources(kind, ids).items()
+        }
+
     def fetch_differences(self, keys: Collection[Key], records: Mapping[Key, Any]) -> list[Difference]:
         """Compares records, which lacks the keys that Neutron has deleted, with Holdfast's current resources."""
-        differences = (find_difference(key, records.get(key), self.client.get_resource(*key), self.owner_labels) for key in keys)
+        resources = self.fetch_resources(keys)
+        differences = (find_difference(key, records.get(key), resources.get(key), self.owner_labels) for key in keys)
         return [difference for difference in differences if difference]
 
 

@@ -33,6 +33,7 @@ KINDS = {
     PORT: Kind(reader.ports, reader.load_ports, translation.translate_port),
     FLOATING_IP: Kind(reader.floating_ips, reader.load_floating_ips, translation.translate_floating_ip),
 }
+KINDS_WITH_STATUS = frozenset({NETWORK, ROUTER, PORT, FLOATING_IP})
 
 
 def group_ids(keys: Iterable[Key]) -> defaultdict[str, set[str]]:

@@ -41,7 +41,7 @@ def select_columns(table: Any, names: str, *further_columns: Any) -> Any:
     return sa.select(*(table.c[name] for name in names.split()), *further_columns)
 
 
-def fetch_rows(connection: Connection, statement: Any, ids: Collection[str]) -> list[Any]:
+def fetch_rows(connection: Connection, statement: Any, ids: Collection[Any]) -> list[Any]:
     return list(connection.execute(statement, {"ids": list(ids)}).all()) if ids else []
 
 
@@ -134,8 +134,8 @@ def load_ports(connection: Connection, ids: Collection[str]) -> dict[str, record
     return result
 
 
-def load_bindings(connection: Connection, ids: Collection[str], *, for_update: bool = False) -> dict[str, records.Binding]:
-    rows = fetch_rows(connection, BINDING_ROWS.with_for_update() if for_update else BINDING_ROWS, ids)
+def load_bindings(connection: Connection, ids: Collection[str]) -> dict[str, records.Binding]:
+    rows = fetch_rows(connection, BINDING_ROWS, ids)
     targets = {row.port_id: str(json.loads(row.profile).get("migrating_to") or "") for row in rows if row.profile}
     # MariaDB ignores letter case, and Holdfast does not. The tests for membership below are exact.
     registered = fetch_ids(connection, REGISTERED_HOSTS, {row.host for row in rows}.union(targets.values()))

@@ -1,137 +1,96 @@
 """Brings the status of the queued resources up to date."""
 
-import threading
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
-from neutron.db import models_v2
-from neutron.objects import network as network_objects
-from neutron.objects import router as router_objects
-from neutron_lib import context as neutron_context
-from neutron_lib import exceptions
-from neutron_lib.db import api as db_api
-from neutron_lib.plugins import directory
-from oslo_log import log
 from sqlalchemy.engine import Connection
 
-from holdfast_neutron import change_queue, kinds, reader, records, rejections, status_rules, tables, translation
-from holdfast_neutron.client import UnavailableError
+from holdfast_neutron import change_queue, kinds, nova_events, reader, records, rejections, status_rules, tables, translation
+from holdfast_neutron.client import JSON
 from holdfast_neutron.deployment import Deployment
 from holdfast_neutron.difference import find_difference
 from holdfast_neutron.kinds import Key
+from holdfast_neutron.status_rules import PortReport
+from holdfast_neutron.status_writer import StatusChange, read_revisions, write_statuses
 
-LOG = log.getLogger(__name__)
-BATCH_SIZE = 50
-OBJECT_CLASSES = {
-    kinds.NETWORK: network_objects.Network,
-    kinds.ROUTER: router_objects.Router,
-    kinds.FLOATING_IP: router_objects.FloatingIP,
-}
-# A floating IP's status depends on the resources of these kinds.
-FLOATING_IP_SOURCES = (
-    (reader.FLOATING_IPS_OF_PORTS, kinds.PORT),
-    (reader.FLOATING_IPS_OF_PAIRS, kinds.PORT),
-    (reader.FLOATING_IPS_OF_ROUTERS, kinds.ROUTER),
+BATCH_SIZE = 500
+# The status of the first kind, or of its ports, depends on the resources of the second.
+DEPENDENCIES = (
+    (kinds.ROUTER, reader.ROUTERS_OF_PORTS, kinds.PORT),
+    (kinds.FLOATING_IP, reader.FLOATING_IPS_OF_PORTS, kinds.PORT),
+    (kinds.FLOATING_IP, reader.FLOATING_IPS_OF_PAIRS, kinds.PORT),
+    (kinds.FLOATING_IP, reader.FLOATING_IPS_OF_ROUTERS, kinds.ROUTER),
 )
 
 
-class BindingChangedError(Exception):
-    """The port's binding changed after its status was decided. That change has queued the port again."""
+def update_batch(deployment: Deployment, reports: Mapping[str, PortReport]) -> bool:
+    """Returns whether the batch was full. After an exception, the work is still queued."""
+    with tables.open_snapshot(deployment.engine) as connection:
+        queued = change_queue.read_keys(connection, change_queue.STATUS, BATCH_SIZE)
+        if not queued:
+            return False
+        batch = StatusBatch(deployment, connection, set(queued.values()), reports)
+    changes = batch.decide_changes()
+    with deployment.engine.begin() as connection:
+        write_statuses(connection, changes)
+    with tables.connect_without_transaction(deployment.engine) as connection:
+        change_queue.delete_rows(connection, queued)
+    return len(queued) == BATCH_SIZE
 
 
-class StatusUpdater:
-    def __init__(self, deployment: Deployment, reports: Mapping[str, status_rules.PortReport]) -> None:
-        self._deployment, self._reports = deployment, reports
-        # Its attribute port is the record whose status this thread is writing.
-        self._update_in_progress = threading.local()
-        db_api.sqla_listen(models_v2.Port, "before_update", self._check_binding)
+class StatusBatch:
+    """One snapshot of the resources with keys, and of those whose status depends on them."""
 
-    def update_batch(self) -> bool:
-        """Returns whether there was work. After an exception, the work is still queued."""
-        with tables.open_snapshot(self._deployment.engine) as connection:
-            queued = change_queue.read_keys(connection, change_queue.STATUS, BATCH_SIZE)
-            if not queued:
-                return False
-            ids = kinds.group_ids(queued.values())
-            keys = set(queued.values())
-            keys |= kinds.create_keys(kinds.ROUTER, reader.fetch_ids(connection, reader.ROUTERS_OF_PORTS, ids[kinds.PORT]))
-            for statement, kind in FLOATING_IP_SOURCES:
-                keys |= kinds.create_keys(kinds.FLOATING_IP, reader.fetch_ids(connection, statement, ids[kind]))
-            loaded = kinds.load_records(connection, keys)
-            rejected_keys = {
-                key for key, rejection in rejections.read_rejections(connection, keys).items() if rejection.is_persistent
-            }
-        failed_keys = []
-        for key, record in loaded.items():
-            try:
-                self._update_resource(key, record, is_rejected=key in rejected_keys)
-            except (BindingChangedError, exceptions.NotFound) as error:
-                LOG.debug("Skipped the status of %s %s: %r", key.kind, key.id, error)
-            except UnavailableError:
-                raise
-            except Exception:
-                LOG.exception("Cannot update the status of %s %s, and will retry", key.kind, key.id)
-                failed_keys.append(key)
-        with tables.connect_without_transaction(self._deployment.engine) as connection:
-            change_queue.add_keys(connection, change_queue.STATUS, failed_keys)
-            change_queue.delete_rows(connection, queued)
-        return not failed_keys
+    def __init__(self, deployment: Deployment, connection: Connection, keys: set[Key], reports: Mapping[str, PortReport]) -> None:
+        self._deployment = deployment
+        ids = kinds.group_ids(keys)
+        for kind, statement, source_kind in DEPENDENCIES:
+            keys = keys | kinds.create_keys(kind, reader.fetch_ids(connection, statement, ids[source_kind]))
+        self._records = kinds.load_records(connection, keys)
+        self._rejections = rejections.read_rejections(connection, keys)
+        routers = [record for record in self._records.values() if isinstance(record, records.Router)]
+        port_ids = [port.port_id for router in routers for port in (*router.interfaces, router.gateway) if port]
+        self._revisions = read_revisions(connection, keys | kinds.create_keys(kinds.PORT, port_ids))
+        # Only the reports that would change a status.
+        self._reports = {
+            key: report
+            for key, record in self._records.items()
+            if key.kind == kinds.PORT and (report := reports.get(key.id)) and report.status != record.status
+        }
 
-    def _update_resource(self, key: Key, record: Any, *, is_rejected: bool) -> None:
+    def decide_changes(self) -> list[StatusChange]:
+        keys = [key for key in self._records if key in self._reports or key.kind in (kinds.ROUTER, kinds.FLOATING_IP)]
+        resources = self._deployment.fetch_resources(keys)
+        changes = {}
+        for record_key, record in self._records.items():
+            for key, current_status, status in self._decide_statuses(record_key, record, resources.get(record_key)):
+                if status != current_status:
+                    has_nova_event = isinstance(record, records.Port) and nova_events.has_event(record, status)
+                    changes[key] = StatusChange(key, status, self._revisions[key], has_nova_event)
+        return list(changes.values())
+
+    def _decide_statuses(self, key: Key, record: Any, resource: JSON | None) -> Iterator[tuple[Key, str, str]]:
+        """Yields the current and the new status of record, and of a router's ports."""
+        is_rejected = key in self._rejections and self._rejections[key].is_persistent
+        is_written = resource is not None and not find_difference(key, record, resource, self._deployment.owner_labels)
         match record:
             case records.Port():
-                self._update_port(key, record, is_rejected=is_rejected)
+                if record.device_owner in translation.ROUTING_DEVICE_OWNERS or status_rules.is_bound_by_other_driver(record):
+                    return
+                # The report must refer to the port as Neutron has it.
+                report = self._reports.get(key)
+                is_current = report and resource and is_written and int(resource["version"]) == report.port_version
+                reported_status = report.status if report and is_current else None
+                yield key, record.status, status_rules.decide_port_status(record, reported_status, is_rejected=is_rejected)
             case records.FloatingIP():
-                is_written = not self._deployment.fetch_differences([key], {key: record})
                 status = status_rules.decide_floating_ip_status(record, is_written=is_written, is_rejected=is_rejected)
-                self._set_object_status(key, record.status, status)
+                yield key, record.status, status
             case records.Network() | records.Router():
-                self._set_object_status(key, record.status, status_rules.ERROR if is_rejected else status_rules.ACTIVE)
-                if isinstance(record, records.Router) and (record.interfaces or record.gateway):
-                    self._update_interfaces(key, record)
-
-    def _update_port(self, key: Key, port: records.Port, *, is_rejected: bool) -> None:
-        if port.device_owner in translation.ROUTING_DEVICE_OWNERS or status_rules.is_bound_by_other_driver(port):
-            return
-        status = status_rules.decide_port_status(port, self._find_status_change(key, port), is_rejected=is_rejected)
-        self._update_in_progress.port = port
-        try:
-            self._set_port_status(port.id, port.status, status)
-        finally:
-            self._update_in_progress.port = None
-
-    def _find_status_change(self, key: Key, port: records.Port) -> str | None:
-        """Returns the reported status if it is a new one, and refers to the port as Neutron has it."""
-        report = self._reports.get(port.id)
-        if report is None or report.status == port.status:
-            return None
-        resource = self._deployment.client.get_resource(*key)
-        is_current = resource is not None and int(resource["version"]) == report.port_version
-        return report.status if is_current and not find_difference(key, port, resource, self._deployment.owner_labels) else None
-
-    def _update_interfaces(self, key: Key, router: records.Router) -> None:
-        is_written = not self._deployment.fetch_differences([key], {key: router})
-        for interface in router.interfaces:
-            status = status_rules.decide_interface_status(router, interface, is_written=is_written)
-            self._set_port_status(interface.port_id, interface.status, status)
-        if gateway := router.gateway:
-            status = status_rules.decide_gateway_status(router, gateway, is_written=is_written)
-            self._set_port_status(gateway.port_id, gateway.status, status)
-
-    def _check_binding(self, _mapper: Any, connection: Connection, row: Any) -> None:
-        """Runs before the UPDATE, and so before Neutron queues Nova's event, which a rollback would not cancel."""
-        port = getattr(self._update_in_progress, "port", None)
-        if port and port.id == row.id:
-            binding = reader.load_bindings(connection, [port.id], for_update=True).get(port.id, records.Binding())
-            if binding != port.binding:
-                raise BindingChangedError
-
-    @staticmethod
-    def _set_port_status(port_id: str, current_status: str, status: str) -> None:
-        if status != current_status:
-            directory.get_plugin().update_port_status(neutron_context.get_admin_context(), port_id, status)
-
-    @staticmethod
-    def _set_object_status(key: Key, current_status: str, status: str) -> None:
-        if status != current_status:
-            OBJECT_CLASSES[key.kind].update_object(neutron_context.get_admin_context(), {"status": status}, id=key.id)
+                yield key, record.status, status_rules.ERROR if is_rejected else status_rules.ACTIVE
+        if isinstance(record, records.Router):
+            for interface in record.interfaces:
+                status = status_rules.decide_interface_status(record, interface, is_written=is_written)
+                yield Key(kinds.PORT, interface.port_id), interface.status, status
+            if gateway := record.gateway:
+                status = status_rules.decide_gateway_status(record, gateway, is_written=is_written)
+                yield Key(kinds.PORT, gateway.port_id), gateway.status, status

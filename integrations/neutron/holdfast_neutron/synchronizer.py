@@ -51,7 +51,7 @@ def synchronize_batch(deployment: Deployment) -> bool:
     with tables.connect_without_transaction(deployment.engine) as connection:
         fence.record_version(connection)
         rejections.record_outcomes(connection, keys, messages)
-        change_queue.add_keys(connection, change_queue.STATUS, records)
+        change_queue.add_keys(connection, change_queue.STATUS, (key for key in records if key.kind in kinds.KINDS_WITH_STATUS))
         change_queue.delete_rows(connection, queued)
     return True
 

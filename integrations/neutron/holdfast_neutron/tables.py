@@ -24,6 +24,8 @@ changes = define_table(
     sa.Column("sequence", sa.BigInteger().with_variant(sa.Integer, "sqlite"), primary_key=True),
     sa.Column("kind", sa.String(32), nullable=False),
     sa.Column("resource_id", sa.String(255), nullable=False),
+    # With this index, polling one queue does not scan the others.
+    sa.UniqueConstraint("queue", "sequence"),
 )
 # The resources whose last write failed, and is retried.
 rejections = define_table(

@@ -8,12 +8,11 @@ from neutron import worker
 from oslo_config import cfg
 from oslo_log import log
 
-from holdfast_neutron import comparison, lease, synchronizer, tables
+from holdfast_neutron import comparison, lease, nova_events, status_updater, synchronizer, tables
 from holdfast_neutron.client import UnavailableError
 from holdfast_neutron.deployment import Deployment, open_deployment
 from holdfast_neutron.hypervisors import HypervisorRegistrar
 from holdfast_neutron.outage import OutageDetector
-from holdfast_neutron.status_updater import StatusUpdater
 from holdfast_neutron.status_watcher import StatusWatcher
 
 LOG = log.getLogger(__name__)
@@ -100,11 +99,17 @@ class IntentWorker(LeasedWorker):
 
 
 class StatusWorker(LeasedWorker):
-    """A status update costs Neutron tens of milliseconds, which must not delay the writes of intent."""
+    """Its watch starts with the status of every port, which must not delay the writes of intent."""
 
     lease_name = tables.STATUS_LEASE
 
     def create_tasks(self, deployment: Deployment) -> list[tuple[Task, float]]:
         watcher = StatusWatcher(deployment, self.is_active)
-        updater = StatusUpdater(deployment, watcher.reports)
-        return [(watcher.watch_ports, QUEUE_INTERVAL_SECONDS), (updater.update_batch, QUEUE_INTERVAL_SECONDS)]
+
+        def update_statuses() -> bool:
+            return status_updater.update_batch(deployment, watcher.reports)
+
+        def send_events() -> bool:
+            return nova_events.send_batch(deployment.engine)
+
+        return [(task, QUEUE_INTERVAL_SECONDS) for task in (watcher.watch_ports, update_statuses, send_events)]

@@ -28,23 +28,12 @@ class InterceptingClient:
     """Passes each write to intercept, together with the function that sends it."""
 
     def __init__(self, client, intercept):
-        self.get_resource = client.get_resource
+        self.get_resource, self.get_resources = client.get_resource, client.get_resources
         self.apply_operations = lambda operations: intercept(lambda: client.apply_operations(operations))
 
 
 def intercept_writes(cloud, intercept):
     return dataclasses.replace(cloud.deployment, client=InterceptingClient(cloud.cluster.create_client(), intercept))
-
-
-@contextlib.contextmanager
-def pause_intent_worker(cloud):
-    cloud.wait_until_idle()
-    pid = cloud.get_worker_pid(tables.INTENT_LEASE)
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
 
 
 def capture_write(cloud):
@@ -63,7 +52,7 @@ def capture_write(cloud):
 def test_delayed_writes_are_refused(cloud, neutron, project):
     subnet = project.create_subnet("10.0.1.0/24")
     port = project.create_port(subnet)
-    with pause_intent_worker(cloud):
+    with cloud.pause_worker(tables.INTENT_LEASE):
         # In both cases the later round finds no difference, so the resource's own version cannot stop the write.
         deleted_port = project.create_port(subnet)
         deliver_creation = capture_write(cloud)
@@ -241,7 +230,7 @@ def test_repair_changes_only_what_neutron_owns(cloud, neutron, project):
         "3 differences found",
     }
     assert len(cloud.list_differences()) == 3
-    with pause_intent_worker(cloud):
+    with cloud.pause_worker(tables.INTENT_LEASE):
         assert neutron.run_driver_command("repair").returncode == 0
         assert cloud.list_differences() == []
     assert {name: client.get_resource("network", name) for name in untouched} == untouched
@@ -261,7 +250,7 @@ def test_lost_writes_start_a_comparison(cloud, project):
 def test_quota_of_one_project_delays_no_other(cloud, neutron, project):
     subnet, other_project = project.create_subnet("10.0.1.0/24"), Project(cloud)
     other_subnet = other_project.create_subnet("10.0.1.0/24")
-    with pause_intent_worker(cloud):
+    with cloud.pause_worker(tables.INTENT_LEASE):
         cloud.cluster.run_admin_command(f"quota set resources 1 --tenant {project.id}")
         ports = [other_project.create_port(other_subnet), project.create_port(subnet), other_project.create_port(other_subnet)]
         synchronize_batch(cloud.deployment)

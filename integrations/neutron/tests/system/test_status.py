@@ -1,8 +1,11 @@
 """Binding, port status and Nova's plugged event."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
-from holdfast_neutron import tables
+from holdfast_neutron import kinds, tables
+from holdfast_neutron.kinds import Key
+from holdfast_neutron.status_writer import StatusChange, read_revisions, write_statuses
 from testbed.hypervisor import Guest
 from testbed.processes import wait_until
 
@@ -34,9 +37,15 @@ def test_port_is_active_only_while_it_has_an_interface(cloud, neutron, project):
     assert neutron.get_resource("port", port)["status"] == "DOWN"
     assert cloud.nova.list_plugged_events(port) == []
 
-    guest = Guest(hypervisor, port)
+    refusal_count, cloud.nova.is_available = cloud.nova.refusal_count, False
+    try:
+        guest = Guest(hypervisor, port)
+        neutron.wait_for_status("port", port, "ACTIVE")
+        wait_until("Nova has refused the event twice", lambda: cloud.nova.refusal_count >= refusal_count + 2)
+    finally:
+        cloud.nova.is_available = True
     wait_for_plugged_events(cloud, port, ["completed"])
-    neutron.wait_for_status("port", port, "ACTIVE")
+    assert neutron.get_resource("port", port)["revision_number"] == port["revision_number"] + 1
 
     # Neutron sets the port DOWN for a new profile, although nothing changes in Holdfast.
     version = cloud.cluster.client.get_resource("port", port["id"])["version"]
@@ -46,6 +55,31 @@ def test_port_is_active_only_while_it_has_an_interface(cloud, neutron, project):
 
     guest.unplug_interface()
     neutron.wait_for_status("port", port, "DOWN")
+
+
+def read_activation(connection, port):
+    key = Key(kinds.PORT, port["id"])
+    return StatusChange(key, "ACTIVE", read_revisions(connection, [key])[key])
+
+
+def test_status_of_the_former_host_does_not_outlast_a_rebinding(cloud, neutron, project):
+    source, target = cloud.hypervisors
+    port, engine = project.create_port(project.create_subnet("10.0.1.0/24"), source), cloud.database.engine
+    with cloud.pause_worker(tables.STATUS_LEASE):
+        with engine.begin() as connection:
+            outdated_change = read_activation(connection, port)
+        neutron.update_resource("port", port, **{"binding:host_id": target.name})
+        with engine.begin() as connection:
+            write_statuses(connection, [outdated_change])
+        assert neutron.get_resource("port", port)["status"] == "DOWN"
+
+        # In this order the request reads the status DOWN, and then waits for the transaction that changes it.
+        with ThreadPoolExecutor() as executor, engine.begin() as connection:
+            write_statuses(connection, [read_activation(connection, port)])
+            request = executor.submit(neutron.update_resource, "port", port, **{"binding:host_id": source.name})
+            cloud.database.wait_for_lock_waits(1)
+        request.result()
+        assert neutron.get_resource("port", port)["status"] == "DOWN"
 
 
 def test_port_is_not_bound_without_an_agent_or_with_another_vnic_type(cloud, project):

@@ -1,6 +1,9 @@
 """All components together, and a project that uses them."""
 
+import contextlib
 import functools
+import os
+import signal
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -57,11 +60,21 @@ class Cloud:
     def get_worker_pid(self, lease_name):
         return int(wait_until(f"a worker holds {lease_name}", lambda: self.get_variable(lease_name)).split()[1])
 
+    @contextlib.contextmanager
+    def pause_worker(self, lease_name):
+        self.wait_until_idle()
+        pid = self.get_worker_pid(lease_name)
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
     def wait_for_queue(self, queue):
         wait_until(f"the {queue} queue is empty", lambda: self.count_rows(tables.changes, tables.changes.c.queue == queue) == 0)
 
     def wait_until_idle(self):
-        wait_until("both queues are empty", lambda: self.count_rows(tables.changes) == 0)
+        wait_until("all queues are empty", lambda: self.count_rows(tables.changes) == 0)
 
     def list_differences(self):
         def compare_all():

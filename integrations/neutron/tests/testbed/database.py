@@ -4,6 +4,7 @@ import sys
 
 import sqlalchemy as sa
 
+from holdfast_neutron.change_tracking import SOURCES
 from testbed.processes import get_directory, run_command, start_daemon, wait_until
 
 MIGRATE_SCHEMA = "from neutron.db.migration.cli import main; main()"
@@ -25,6 +26,16 @@ class Database:
 
     def get_url(self, name):
         return f"mysql+pymysql://root@localhost/{name}?unix_socket={self.socket}"
+
+    def analyze_tables(self):
+        """The statistics of a bulk load say that the tables are empty, and MariaDB then scans them for each page."""
+        self.run_statement(f"USE neutron; ANALYZE TABLE standardattributes, {', '.join(table.name for table in SOURCES)}")
+
+    def wait_for_lock_waits(self, count):
+        def count_waits():
+            return int(self.run_statement("SHOW STATUS LIKE 'Innodb_row_lock_current_waits'").stdout.split()[-1])
+
+        wait_until(f"{count} transactions wait for a lock", lambda: count_waits() >= count)
 
     def run_statement(self, statement, **options):
         return run_command(["mariadb", "--no-defaults", "--socket", self.socket, "--execute", statement], **options)

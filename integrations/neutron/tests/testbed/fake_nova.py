@@ -12,7 +12,7 @@ METADATA_URL, METADATA_SECRET = f"http://192.0.2.1:{NOVA_PORT}", "secret"
 class FakeNova(ThreadingHTTPServer):
     def __init__(self):
         super().__init__(("", NOVA_PORT), EventHandler)
-        self.events = []
+        self.events, self.is_available, self.refusal_count = [], True, 0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def list_plugged_events(self, port):
@@ -23,6 +23,10 @@ class FakeNova(ThreadingHTTPServer):
 class EventHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         events = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["events"]
+        if not self.server.is_available:
+            self.server.refusal_count += 1
+            self.send_body(503, b"{}")
+            return
         self.server.events += events
         self.send_body(200, json.dumps({"events": [event | {"code": 200} for event in events]}).encode())
 

@@ -57,6 +57,12 @@ class HoldfastCluster:
         flags = f"{addresses} --metrics-address= {self.format_directories(name)} {self.format_credentials(f'controller-{name}')}"
         self.processes[name] = start_daemon(name, f"{self.binary} controller {flags}")
 
+    def start_agent(self, name, flags, command_prefix="", **options):
+        self.run_command(f"pki issue agent/{name}")
+        flags += f" --controllers {self.agent_addresses} --listen= --runtime-directory {get_directory(name)}/agent"
+        command = f"{command_prefix} {self.binary} agent {flags} {self.format_credentials(f'agent-{name}')}"
+        return start_daemon(f"{name}-agent", command, **options)
+
     def kill_controller(self, name):
         self.processes[name].kill()
         self.processes[name].wait()

@@ -59,6 +59,16 @@ def create_physical_machine():
     return machine
 
 
+def create_metadata_flags(directory):
+    (directory / "metadata-secret").write_text(METADATA_SECRET)
+    return f"--metadata-url {METADATA_URL} --metadata-secret-file {directory}/metadata-secret"
+
+
+def start_memory_agent(cluster, name, tunnel_ip):
+    """Its ports are active without an interface."""
+    return cluster.start_agent(name, f"--switch memory --tunnel-ip {tunnel_ip}")
+
+
 class Hypervisor(Namespace):
     def __init__(self, index, cluster):
         super().__init__(f"hv-{index}")
@@ -79,15 +89,9 @@ class Hypervisor(Namespace):
         self.run_command("sysctl -w net.ipv4.conf.all.arp_ignore=1")
         self.run_command(f"ip address add 192.0.2.{120 + index}/32 dev eth2")
         self.run_command("ip route add 192.0.2.1/32 dev eth2")
-        cluster.run_command(f"pki issue agent/{self.name}")
-        (directory / "metadata-secret").write_text(METADATA_SECRET)
-        self.start_daemon(
-            "agent",
-            f"{cluster.binary} agent --controllers {cluster.agent_addresses} {cluster.format_credentials(f'agent-{self.name}')}"
-            f" --tunnel-ip {self.tunnel_ip} --datapath-type netdev --bridge-mappings {PHYSICAL_NETWORK}:br-ex --listen="
-            f" --ovs-run-directory {directory} --runtime-directory {directory}/agent"
-            f" --metadata-url {METADATA_URL} --metadata-secret-file {directory}/metadata-secret",
-        )
+        flags = f"--tunnel-ip {self.tunnel_ip} --datapath-type netdev --bridge-mappings {PHYSICAL_NETWORK}:br-ex"
+        flags += f" --ovs-run-directory {directory} {create_metadata_flags(directory)}"
+        cluster.start_agent(self.name, flags, f"ip netns exec {self.name}", env=self.environment)
 
     def start_daemon(self, name, command):
         return start_daemon(f"{self.name}-{name}", f"ip netns exec {self.name} {command}", env=self.environment)
