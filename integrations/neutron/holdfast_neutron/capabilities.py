@@ -1,6 +1,6 @@
 """Which of Neutron's API extensions and service plugins work with Holdfast."""
 
-from collections.abc import Iterable
+from collections.abc import Collection
 
 # Any other extension of ML2 is hidden, so Neutron rejects a request with one of its fields.
 ML2_EXTENSIONS = frozenset(
@@ -39,29 +39,33 @@ ML2_EXTENSIONS = frozenset(
     }
 )
 ROUTER_EXTENSIONS = ["router", "extraroute", "extraroute-atomic", "ext-gw-mode", "fip-port-details", "floatingip-pools"]
-# These would accept resources that nothing enforces.
-UNSUPPORTED_SERVICE_PLUGINS = frozenset(
+# Any other would accept resources that nothing enforces.
+SERVICE_PLUGINS = frozenset(
     {
-        "conntrack_helper",
-        "firewall_v2",
-        "local_ip",
-        "log",
-        "metering",
-        "ndp_proxy",
-        "ovn-router",
-        "port_forwarding",
-        "router",
-        "segments",
-        "trunk",
-        "vpnaas",
+        # Holdfast enforces these.
+        "holdfast-router",
+        "qos",
+        # These concern only Neutron's database, or Placement.
+        "auto_allocate",
+        "flavors",
+        "network_ip_availability",
+        "network_segment_range",
+        "placement",
+        "revisions",
+        "tag",
+        "timestamp",
     }
 )
 
 
-def check_configuration(service_plugins: Iterable[str], *, enable_security_group: bool) -> None:
-    if unsupported := UNSUPPORTED_SERVICE_PLUGINS.intersection(service_plugins):
-        names = ", ".join(sorted(unsupported))
-        raise ValueError(f"service_plugins has {names}, which Holdfast does not support; its router plugin is holdfast-router")
+def check_configuration(
+    service_plugins: Collection[str], extension_drivers: Collection[str], *, enable_security_group: bool
+) -> None:
+    if unsupported := set(service_plugins) - SERVICE_PLUGINS:
+        names, expected = ", ".join(sorted(unsupported)), ", ".join(sorted(SERVICE_PLUGINS))
+        raise ValueError(f"service_plugins has {names}, but Holdfast supports only {expected}")
+    if "qos" in service_plugins and "qos" not in extension_drivers:
+        raise ValueError("service_plugins has qos, so [ml2] extension_drivers must have qos, or Neutron discards qos_policy_id")
     if not enable_security_group:
         raise ValueError(
             "[securitygroup] enable_security_group is false, but Holdfast denies all traffic of a port without groups"

@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import sqlalchemy as sa
+from neutron_lib import constants
+from neutron_lib.api.definitions import portbindings
 from neutron_lib.callbacks import events, registry, resources
 from neutron_lib.db import api as db_api
 from sqlalchemy.engine import Connection
@@ -47,6 +49,8 @@ class Source(NamedTuple):
     is_validated: bool = True
     # The kind and column of the resource whose security rules the row is part of.
     access_owner: tuple[str, str] | None = None
+    # A route or a floating IP can depend on the row. Other deletions are never rejected.
+    is_deletion_validated: bool = False
 
 
 SOURCES = {
@@ -57,18 +61,18 @@ SOURCES = {
     reader.name_servers: Source(SUBNET, "subnet_id"),
     reader.subnet_routes: Source(SUBNET, "subnet_id"),
     reader.ports: Source(PORT, "id"),
-    reader.allocations: Source(PORT, "port_id"),
+    reader.allocations: Source(PORT, "port_id", is_deletion_validated=True),
     reader.pairs: Source(PORT, "port_id"),
     reader.port_security: Source(PORT, "port_id", access_owner=(PORT, "port_id")),
     reader.memberships: Source(PORT, "port_id", access_owner=(PORT, "port_id")),
     reader.bindings: Source(PORT, "port_id", is_validated=False),
-    reader.port_policies: Source(PORT, "port_id", is_validated=False),
+    reader.port_policies: Source(PORT, "port_id"),
     reader.network_policies: Source(NETWORK_PORTS, "network_id", is_validated=False),
     reader.bandwidth_rules: Source(QOS_POLICY, "qos_policy_id", is_validated=False),
     reader.groups: Source(SECURITY_GROUP, "id"),
     reader.rules: Source(SECURITY_RULE, "id", access_owner=(SECURITY_GROUP, "security_group_id")),
     reader.routers: Source(ROUTER, "id"),
-    reader.router_ports: Source(ROUTER, "router_id"),
+    reader.router_ports: Source(ROUTER, "router_id", is_deletion_validated=True),
     reader.router_routes: Source(ROUTER, "router_id"),
     reader.floating_ips: Source(FLOATING_IP, "id"),
 }
@@ -77,7 +81,6 @@ SOURCES = {
 @dataclass
 class TransactionChanges:
     changed: set[Key] = field(default_factory=set)
-    # A transaction that only deletes rows is not validated, so an unsupported state can be removed piece by piece.
     to_validate: set[Key] = field(default_factory=set)
     created: set[Key] = field(default_factory=set)
     deleted: set[Key] = field(default_factory=set)
@@ -85,6 +88,7 @@ class TransactionChanges:
     access_changed: set[Key] = field(default_factory=set)
     # The networks whose admin_state_up changed.
     toggled_network_ids: set[str] = field(default_factory=set)
+    unbound_port_ids: set[str] = field(default_factory=set)
     # The addresses of the deleted pairs, whose floating IPs may have lost their last port.
     released_addresses: set[str] = field(default_factory=set)
 
@@ -111,7 +115,7 @@ def record_flushed_rows(session: Session, _flush_context: Any) -> None:
     def record_row(row: Any, source: Source, key: Key, *, is_deleted: bool = False) -> None:
         changes = get_changes(session)
         changes.changed.add(key)
-        if source.is_validated and not is_deleted:
+        if source.is_deletion_validated if is_deleted else source.is_validated:
             changes.to_validate.add(key)
         if source.access_owner:
             changes.access_changed.add(Key(source.access_owner[0], getattr(row, source.access_owner[1])))
@@ -136,6 +140,8 @@ def record_flushed_rows(session: Session, _flush_context: Any) -> None:
             record_row(row, source, key)
         if key.kind == NETWORK and "admin_state_up" in columns:
             get_changes(session).toggled_network_ids.add(key.id)
+        if "vif_type" in columns and (row.vif_type, row.status) == (portbindings.VIF_TYPE_UNBOUND, constants.ACTIVE):
+            get_changes(session).unbound_port_ids.add(key.id)
 
 
 def record_floating_ip_update(_resource: str, _event: str, _trigger: Any, payload: Any) -> None:
@@ -154,7 +160,11 @@ def submit_changes(session: Session) -> None:
     # These changes have no status by which the caller could see that they are still queued.
     if changes.access_changed - changes.created - changes.deleted and tables.get_variable(connection, tables.OUTAGE):
         raise OutageError
-    to_validate = resolve_keys(connection, changes.to_validate, changes.created)
+    if changes.unbound_port_ids:
+        # Neutron writes no DOWN if its snapshot has that status, although the former host's ACTIVE may have committed since.
+        is_outdated = sa.and_(reader.ports.c.id.in_(changes.unbound_port_ids), reader.ports.c.status == constants.ACTIVE)
+        connection.execute(reader.ports.update().where(is_outdated).values(status=constants.DOWN))
+    to_validate = resolve_keys(connection, changes.to_validate - changes.deleted, changes.created)
     validation.validate_resources(connection, to_validate)
     changed = resolve_keys(connection, changes.changed, changes.created)
     changed_ids, validated_ids = group_ids(changes.changed), group_ids(to_validate)
@@ -168,6 +178,9 @@ def submit_changes(session: Session) -> None:
     )
     for statement in (reader.ROUTERS_OF_NETWORKS, reader.GATEWAY_ROUTERS_OF_NETWORKS):
         changed |= create_keys(ROUTER, reader.fetch_ids(connection, statement, changes.toggled_network_ids))
+    changed |= create_keys(
+        FLOATING_IP, reader.fetch_ids(connection, reader.FLOATING_IPS_OF_NETWORKS, changes.toggled_network_ids)
+    )
     floating_ip_ids = reader.fetch_ids(connection, reader.FLOATING_IPS_OF_ADDRESSES, changes.released_addresses)
     changes.status_changed |= create_keys(FLOATING_IP, floating_ip_ids)
     change_queue.add_keys(connection, change_queue.INTENT, changed)

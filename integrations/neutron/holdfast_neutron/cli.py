@@ -46,7 +46,7 @@ def run_repair(deployment: Deployment) -> int:
     """Make Holdfast's resources equal to Neutron's. Exit with 1 if Holdfast rejects some."""
     differences = list(comparison.find_differences(deployment))
     print_differences(differences, "to repair")
-    comparison.queue_repairs(deployment, [difference.key for difference in differences])
+    comparison.queue_repairs(deployment, differences)
     drain_queue(deployment)
     return print_rejections(deployment)
 

@@ -11,7 +11,7 @@ from sqlalchemy.engine import Connection
 from holdfast_neutron import change_queue, kinds, tables
 from holdfast_neutron.client import JSON, PAGE_SIZE
 from holdfast_neutron.deployment import Deployment
-from holdfast_neutron.difference import Difference, find_difference, is_owned
+from holdfast_neutron.difference import Difference, find_difference, get_dependency_rank, is_owned
 from holdfast_neutron.kinds import Key
 
 LOG = log.getLogger(__name__)
@@ -63,8 +63,9 @@ def confirm_differences(deployment: Deployment, keys: Collection[Key]) -> list[D
     ]
 
 
-def queue_repairs(deployment: Deployment, keys: Collection[Key]) -> None:
+def queue_repairs(deployment: Deployment, differences: Collection[Difference]) -> None:
     """The synchronizer compares each key again before it writes, so a stale difference is harmless."""
+    keys = (difference.key for difference in sorted(differences, key=get_dependency_rank))
     with tables.connect_without_transaction(deployment.engine) as connection:
         change_queue.add_keys(connection, change_queue.INTENT, keys)
 
@@ -79,8 +80,8 @@ def repair_if_due(deployment: Deployment, interval_seconds: float) -> None:
         compared_at = tables.get_variable(connection, tables.COMPARED_AT)
     if abs(time.time() - float(compared_at.split()[0])) < interval_seconds:
         return
-    keys = [difference.key for difference in find_differences(deployment)]
-    queue_repairs(deployment, keys)
-    LOG.info("Compared Neutron with Holdfast, and queued %d differences", len(keys))
+    differences = list(find_differences(deployment))
+    queue_repairs(deployment, differences)
+    LOG.info("Compared Neutron with Holdfast, and queued %d differences", len(differences))
     with tables.connect_without_transaction(deployment.engine) as connection:
         tables.replace_variable(connection, tables.COMPARED_AT, compared_at, str(time.time()))

@@ -11,6 +11,7 @@ OWNER_LABEL = "neutron"
 # For these, 0 differs from an omitted field.
 OPTIONAL_FIELDS = frozenset({"icmp_type", "icmp_code"})
 ORDERED_FIELDS = frozenset({"dns_servers", "hypervisors"})
+KIND_RANKS = {kind: rank for rank, kind in enumerate(KINDS, start=1)}
 
 
 class Difference(NamedTuple):
@@ -18,6 +19,12 @@ class Difference(NamedTuple):
     description: str
     # The operation that removes the difference, or None if no write can.
     operation: JSON | None
+
+
+def get_dependency_rank(difference: Difference) -> int:
+    """Orders the puts of referenced kinds first, and then the deletions of referring kinds."""
+    rank = KIND_RANKS[difference.key.kind]
+    return rank if "put" in (difference.operation or {}) else 2 * len(KIND_RANKS) + 1 - rank
 
 
 def normalize_fields(fields: JSON) -> JSON:

@@ -16,3 +16,9 @@ class OutageError(exceptions.ServiceUnavailable):
     """The HTTP status is 503."""
 
     message = "Holdfast accepts no writes, so this change of security rules cannot be enforced and was not saved. Retry later."
+
+
+class ConcurrentChangeError(exceptions.Conflict):
+    """The HTTP status is 409."""
+
+    message = "Concurrent requests keep changing a router, network or floating IP on which this change depends. Retry later."

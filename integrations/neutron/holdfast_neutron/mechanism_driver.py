@@ -21,7 +21,9 @@ class HoldfastMechanismDriver(api.MechanismDriver):
         config.register_options()
         config.create_client()  # Reports a missing option or file now, and not in a worker.
         capabilities.check_configuration(
-            cfg.CONF.service_plugins, enable_security_group=cfg.CONF.SECURITYGROUP.enable_security_group
+            cfg.CONF.service_plugins,
+            cfg.CONF.ml2.extension_drivers,
+            enable_security_group=cfg.CONF.SECURITYGROUP.enable_security_group,
         )
         self._engine = tables.get_engine()
         tables.create_tables(self._engine)

@@ -34,7 +34,9 @@ IDS = sa.bindparam("ids", expanding=True)
 IS_INTERFACE = ports.c.device_owner == constants.DEVICE_OWNER_ROUTER_INTF
 IS_ENABLED = sa.and_(ports.c.admin_state_up, networks.c.admin_state_up)
 PORTS_WITH_NETWORKS = ports.join(networks, networks.c.id == ports.c.network_id)
-GATEWAY_PORTS = routers.join(ports, ports.c.id == routers.c.gw_port_id)
+GATEWAY_PORTS = routers.join(
+    ports, sa.and_(ports.c.id == routers.c.gw_port_id, ports.c.device_owner == constants.DEVICE_OWNER_ROUTER_GW)
+)
 
 
 def select_columns(table: Any, names: str, *further_columns: Any) -> Any:
@@ -115,7 +117,7 @@ def load_ports(connection: Connection, ids: Collection[str]) -> dict[str, record
     result, ports_by_policy = {}, defaultdict(list)
     for *values, project_id, device_id, port_policy_id, network_policy_id in fetch_rows(connection, PORT_ROWS, ids):
         port = result[values[0]] = records.Port(*values)
-        port.project_id, port.device_id = project_id, device_id
+        port.project_id, port.device_id, port.qos_policy_id = project_id, device_id, port_policy_id
         # Neutron applies a network's policy only to the ports of guests.
         is_guest = not port.device_owner.startswith(constants.DEVICE_OWNER_NETWORK_PREFIX)
         if policy_id := port_policy_id or (is_guest and network_policy_id):
@@ -232,9 +234,16 @@ def load_routers(connection: Connection, ids: Collection[str]) -> dict[str, reco
     return result
 
 
+floating_ports, floating_allocations = ports.alias(), allocations.alias()
 FLOATING_IP_ROWS = (
     select_columns(floating_ips, "id status floating_network_id floating_ip_address")
     .add_columns(allocations.c.port_id, allocations.c.ip_address, ports.c.status, routers.c.admin_state_up)
+    .add_columns(
+        ports.c.device_owner, segments.c.network_type, sa.and_(floating_ports.c.admin_state_up, networks.c.admin_state_up)
+    )
+    .add_columns(
+        sa.and_(floating_allocations.c.port_id.isnot(None), floating_ports.c.device_owner == constants.DEVICE_OWNER_FLOATINGIP)
+    )
     # Neutron keeps the association if an update removes the fixed IP from the port.
     .outerjoin_from(
         floating_ips,
@@ -245,6 +254,16 @@ FLOATING_IP_ROWS = (
     )
     .outerjoin(ports, ports.c.id == allocations.c.port_id)
     .outerjoin(routers, routers.c.id == floating_ips.c.router_id)
+    .join(floating_ports, floating_ports.c.id == floating_ips.c.floating_port_id)
+    .join(networks, networks.c.id == floating_ports.c.network_id)
+    .outerjoin(segments, segments.c.network_id == networks.c.id)
+    .outerjoin(
+        floating_allocations,
+        sa.and_(
+            floating_allocations.c.port_id == floating_ports.c.id,
+            floating_allocations.c.ip_address == floating_ips.c.floating_ip_address,
+        ),
+    )
     .where(floating_ips.c.id.in_(IDS))
 )
 # Each port with a /32 pair, and the floating IPs on that address of its network.
@@ -291,7 +310,18 @@ ROUTERS_OF_PORTS = sa.select(router_ports.c.router_id).where(router_ports.c.port
 ROUTERS_OF_NETWORKS = (
     sa.select(router_ports.c.router_id).select_from(router_ports.join(ports)).where(ports.c.network_id.in_(IDS), IS_INTERFACE)
 )
-FLOATING_IPS_OF_PORTS = sa.select(floating_ips.c.id).where(floating_ips.c.fixed_port_id.in_(IDS))
+FLOATING_IPS_OF_PORTS = sa.union(
+    *(sa.select(floating_ips.c.id).where(floating_ips.c[name].in_(IDS)) for name in ("fixed_port_id", "floating_port_id"))
+)
+FLOATING_IPS_OF_NETWORKS = (
+    sa.select(floating_ips.c.id).join(ports, ports.c.id == floating_ips.c.floating_port_id).where(ports.c.network_id.in_(IDS))
+)
+# Those of the given addresses that gateways and floating IPs have.
+OUTSIDE_ADDRESSES = (
+    sa.select(allocations.c.ip_address)
+    .join(ports)
+    .where(allocations.c.ip_address.in_(IDS), ports.c.device_owner.in_(records.OUTSIDE_DEVICE_OWNERS))
+)
 FLOATING_IPS_OF_PAIRS = sa.select(floating_ips.c.id).select_from(PAIRS_WITH_FLOATING_IPS).where(ports.c.id.in_(IDS))
 FLOATING_IPS_OF_ADDRESSES = sa.select(floating_ips.c.id).where(floating_ips.c.fixed_ip_address.in_(IDS))
 GATEWAY_ROUTERS_OF_NETWORKS = sa.select(routers.c.id).select_from(GATEWAY_PORTS).where(ports.c.network_id.in_(IDS))

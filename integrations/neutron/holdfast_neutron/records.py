@@ -6,6 +6,9 @@ from typing import NamedTuple
 from neutron_lib import constants
 from neutron_lib.api.definitions import portbindings
 
+# These ports reserve an address of an external network.
+OUTSIDE_DEVICE_OWNERS = (constants.DEVICE_OWNER_ROUTER_GW, constants.DEVICE_OWNER_FLOATINGIP)
+
 
 class Route(NamedTuple):
     destination: str
@@ -89,6 +92,7 @@ class Port:
     security_group_ids: list[str] = field(default_factory=list)
     project_id: str | None = None
     device_id: str = ""
+    qos_policy_id: str | None = None
     # The rules of the port's QoS policy, or else of its network's.
     bandwidth_limits: list[BandwidthLimit] = field(default_factory=list)
 
@@ -174,3 +178,9 @@ class FloatingIP:
     # For an unbound port that reserves a virtual IP, it is ACTIVE if any port with that pair is.
     port_status: str | None = None
     router_admin_state_up: bool | None = None
+    port_device_owner: str | None = None
+    network_type: str = constants.TYPE_FLAT
+    # The admin_state_up of both its own port and its network.
+    is_enabled: bool = True
+    # Whether its own port still reserves ip_address.
+    is_allocated: bool = True

@@ -11,6 +11,8 @@ from holdfast_neutron.kinds import Key
 from holdfast_neutron.tables import rejections
 
 MAX_RETRY_DELAY_SECONDS = 30
+# Each costs up to two transactions, which delay the queue.
+MAX_PERSISTENT_RETRIES_PER_BATCH = 25
 
 
 class Rejection(NamedTuple):
@@ -19,7 +21,7 @@ class Rejection(NamedTuple):
 
     @property
     def is_persistent(self) -> bool:
-        """A first rejection may only mean that a resource on which this one depends is in the next batch."""
+        """A first rejection may only mean that a resource on which this one depends is in a later batch."""
         return self.attempt_count > 1
 
 
@@ -32,18 +34,22 @@ def read_rejections(connection: Connection, keys: Collection[Key] | None = None)
 
 def list_keys_to_retry(connection: Connection, limit: int) -> list[Key]:
     """Once one key is due, the others accompany it: two ports that exchange addresses succeed only together."""
-    statement = sa.select(rejections.c.kind, rejections.c.resource_id, rejections.c.retry_at)
-    rows = connection.execute(statement.order_by(rejections.c.retry_at).limit(limit)).all()
-    return [Key(row.kind, row.resource_id) for row in rows] if rows and rows[0].retry_at <= time.time() else []
+    rows = connection.execute(sa.select(rejections).order_by(rejections.c.retry_at).limit(limit)).all()
+    if not rows or rows[0].retry_at > time.time():
+        return []
+    keys: dict[bool, list[Key]] = {False: [], True: []}
+    for row in rows:
+        keys[Rejection(row.message, row.attempt_count).is_persistent].append(Key(row.kind, row.resource_id))
+    return keys[False] + keys[True][:MAX_PERSISTENT_RETRIES_PER_BATCH]
 
 
-def record_outcomes(connection: Connection, keys: Collection[Key], messages: Mapping[Key, str]) -> None:
-    """Those of keys that have no message were written."""
+def record_outcomes(connection: Connection, keys: Collection[Key], messages: Mapping[Key, str], *, has_backlog: bool) -> None:
+    """Those of keys that have no message were written. With has_backlog no attempt counts, because its remedy may be queued."""
     previous = read_rejections(connection, keys)
     for key in previous.keys() & (set(keys) - messages.keys()):
         connection.execute(rejections.delete().where(match_key(key)))
     for key, message in messages.items():
-        attempt_count = previous[key].attempt_count + 1 if key in previous else 1
+        attempt_count = previous[key].attempt_count + (not has_backlog) if key in previous else 1
         retry_at = int(time.time()) + min(1 + attempt_count**2, MAX_RETRY_DELAY_SECONDS)
         values = {"message": message, "attempt_count": attempt_count, "retry_at": retry_at}
         if not connection.execute(rejections.update().where(match_key(key)).values(values)).rowcount:

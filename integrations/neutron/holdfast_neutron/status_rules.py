@@ -66,4 +66,5 @@ def decide_gateway_status(router: records.Router, gateway: records.Gateway, *, i
 def decide_floating_ip_status(floating_ip: records.FloatingIP, *, is_written: bool, is_rejected: bool) -> str:
     if is_rejected:
         return ERROR
-    return ACTIVE if is_written and floating_ip.port_status == ACTIVE and floating_ip.router_admin_state_up else DOWN
+    is_enabled = floating_ip.is_enabled and floating_ip.router_admin_state_up
+    return ACTIVE if is_written and is_enabled and floating_ip.port_status == ACTIVE else DOWN

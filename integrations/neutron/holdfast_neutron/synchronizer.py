@@ -7,24 +7,17 @@ from oslo_log import log
 from holdfast_neutron import change_queue, kinds, rejections, tables
 from holdfast_neutron.client import RejectedError
 from holdfast_neutron.deployment import Deployment
-from holdfast_neutron.difference import Difference
+from holdfast_neutron.difference import Difference, get_dependency_rank
 from holdfast_neutron.fence import Fence
 from holdfast_neutron.kinds import Key
 
 LOG = log.getLogger(__name__)
 BATCH_SIZE = 500
 OPERATION_PREFIX = re.compile(r"operations\[(\d+)\]: ")
-KIND_RANKS = {kind: rank for rank, kind in enumerate(kinds.KINDS, start=1)}
 
 
 class FenceConflictError(Exception):
     """Another synchronizer, or a delayed write, has committed since this round began."""
-
-
-def get_dependency_rank(difference: Difference) -> int:
-    """Orders the puts of referenced kinds first, and then the deletions of referring kinds."""
-    rank = KIND_RANKS[difference.key.kind]
-    return rank if "put" in (difference.operation or {}) else 2 * len(KIND_RANKS) + 1 - rank
 
 
 def synchronize_batch(deployment: Deployment) -> bool:
@@ -50,7 +43,7 @@ def synchronize_batch(deployment: Deployment) -> bool:
     # The rows are deleted last, so a successor repeats what a killed process has left undone.
     with tables.connect_without_transaction(deployment.engine) as connection:
         fence.record_version(connection)
-        rejections.record_outcomes(connection, keys, messages)
+        rejections.record_outcomes(connection, keys, messages, has_backlog=len(queued) == BATCH_SIZE)
         change_queue.add_keys(connection, change_queue.STATUS, (key for key in records if key.kind in kinds.KINDS_WITH_STATUS))
         change_queue.delete_rows(connection, queued)
     return True

@@ -44,6 +44,13 @@ gateway_hosts = define_table(
     sa.Column("physical_network", sa.String(255), primary_key=True),
     sa.Column("hypervisor", sa.String(255), primary_key=True),
 )
+# A fixed set of rows, to which names are hashed: see locks.py.
+LOCK_COUNT = 4096
+locks = define_table(
+    "holdfast_locks",
+    sa.Column("id", sa.Integer, primary_key=True, autoincrement=False),
+    sa.Column("version", sa.BigInteger, nullable=False),
+)
 variables = define_table(
     "holdfast_variables",
     sa.Column("name", sa.String(64), primary_key=True),
@@ -88,6 +95,8 @@ def create_tables(engine: Engine) -> None:
     for name, value in {DEPLOYMENT_ID: str(uuid.uuid4()), **INITIAL_VALUES}.items():
         with contextlib.suppress(db_exception.DBDuplicateEntry), engine.begin() as connection:
             connection.execute(variables.insert().values(name=name, value=value))
+    with contextlib.suppress(db_exception.DBDuplicateEntry), engine.begin() as connection:
+        connection.execute(locks.insert(), [{"id": index, "version": 0} for index in range(LOCK_COUNT)])
 
 
 def get_variable(connection: Connection, name: str) -> str:

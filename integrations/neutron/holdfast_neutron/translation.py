@@ -32,14 +32,12 @@ ON_LINK = "0.0.0.0"
 INSTANCE_ID_PATTERN = re.compile(r"[!-~]{1,255}")
 RESERVED_PREFIXES = [ipaddress.ip_network(prefix) for prefix in ("0.0.0.0/8", "127.0.0.0/8", "224.0.0.0/4", "255.255.255.255")]
 RESERVED_PREFIXES += [ipaddress.ip_network(prefix) for prefix in ("::/96", "::ffff:0:0/96", "ff00::/8")]
-LINK_LOCAL_PREFIX = ipaddress.ip_network("fe80::/10")
+LINK_LOCAL_PREFIX, IPV4_LINK_LOCAL_PREFIX = ipaddress.ip_network("fe80::/10"), ipaddress.ip_network("169.254.0.0/16")
 # Open vSwitch skips these on its way to the protocol.
 IPV6_EXTENSION_HEADERS = frozenset({43, 44, 51, 60})
 PROTOCOL_NAMES = {0: "any", 1: "icmp", 6: "tcp", 17: "udp", 132: "sctp"}
 # These ports stand for an address of a router or floating IP.
-ROUTING_DEVICE_OWNERS = frozenset(
-    {constants.DEVICE_OWNER_ROUTER_INTF, constants.DEVICE_OWNER_ROUTER_GW, constants.DEVICE_OWNER_FLOATINGIP}
-)
+ROUTING_DEVICE_OWNERS = frozenset({constants.DEVICE_OWNER_ROUTER_INTF, *records.OUTSIDE_DEVICE_OWNERS})
 
 Prefix = ipaddress.IPv4Network | ipaddress.IPv6Network
 
@@ -59,7 +57,7 @@ def get_ip_version(text: str) -> int:
 
 def is_within(inner: Prefix, outer: Prefix) -> bool:
     """Unlike subnet_of, it accepts two IP versions."""
-    return inner.network_address in outer and inner.prefixlen >= outer.prefixlen
+    return inner.prefixlen >= outer.prefixlen and inner.network_address in outer
 
 
 def parse_unicast_prefix(field_name: str, text: str, *, may_be_link_local: bool = False) -> Prefix:
@@ -106,6 +104,10 @@ def translate_network(network: records.Network) -> JSON:
         raise UnsupportedError(f"an MTU outside {MIN_MTU} to {MAX_MTU}", f"mtu is {network.mtu}")
     check_count("subnets in a network", network.subnets, MAX_CIDRS)
     prefixes = sorted((parse_unicast_prefix("cidr", subnet.cidr) for subnet in network.subnets), key=get_sort_key)
+    for prefix in prefixes:
+        # A subnet never allocates its broadcast address.
+        if any(reserved.num_addresses > 1 and is_within(reserved, prefix) for reserved in RESERVED_PREFIXES):
+            raise UnsupportedError("subnets with addresses that cannot carry unicast traffic", f"cidr is {prefix}")
     # Neutron's policy decides who creates ports, pairs and router interfaces. An administrator may do so in any network.
     fields: JSON = {"tenant": get_tenant(network.project_id), "cidrs": [str(prefix) for prefix in prefixes], "shared": True}
     fields["trusted_tenants"] = ["*"]
@@ -134,13 +136,13 @@ def translate_segments(segments: list[records.Segment]) -> JSON | None:
 def translate_subnet(network: records.Network, subnet: records.Subnet, prefixes: list[Prefix]) -> JSON:
     fields: JSON = {"cidr": str(parse_prefix(subnet.cidr))}
     if get_ip_version(subnet.cidr) == 6:
-        return fields | translate_ipv6_options(network, subnet, prefixes)
+        return fields | translate_ipv6_options(network, subnet)
     # The packets of floating IPs follow dhcp.gateway and dhcp.routes of their subnet.
     needs_options = subnet.enable_dhcp or (network.is_external and network.is_provider)
     return fields | ({"dhcp": translate_dhcp_options(subnet, prefixes)} if needs_options else {})
 
 
-def translate_ipv6_options(network: records.Network, subnet: records.Subnet, prefixes: list[Prefix]) -> JSON:
+def translate_ipv6_options(network: records.Network, subnet: records.Subnet) -> JSON:
     if subnet.cidr == constants.PROVISIONAL_IPV6_PD_PREFIX:
         raise UnsupportedError("prefix delegation", f"cidr is {subnet.cidr}")
     if network.mtu < MIN_IPV6_MTU:
@@ -150,8 +152,9 @@ def translate_ipv6_options(network: records.Network, subnet: records.Subnet, pre
     options: JSON = {}
     if subnet.gateway_ip:
         gateway = parse_unicast_prefix("gateway_ip", subnet.gateway_ip, may_be_link_local=network.is_provider)
-        if not any(is_within(gateway, prefix) for prefix in [*prefixes, LINK_LOCAL_PREFIX]):
-            raise UnsupportedError("an IPv6 gateway outside the network's subnets", f"gateway_ip is {subnet.gateway_ip}")
+        # Holdfast accepts one in another subnet, but that subnet could be deleted.
+        if not any(is_within(gateway, prefix) for prefix in (parse_prefix(subnet.cidr), LINK_LOCAL_PREFIX)):
+            raise UnsupportedError("an IPv6 gateway outside its subnet", f"gateway_ip is {subnet.gateway_ip}")
         options["gateway"] = format_address(subnet.gateway_ip)
     # Without ipv6_ra_mode, the physical routers advertise the prefix, and SLAAC needs nothing else.
     is_configured_outside = network.is_provider and not subnet.ipv6_ra_mode and subnet.ipv6_address_mode == constants.IPV6_SLAAC
@@ -191,7 +194,9 @@ def translate_dhcp_options(subnet: records.Subnet, prefixes: list[Prefix]) -> JS
     if gateway == ON_LINK:
         raise UnsupportedError("a default route on the link", f"the nexthop for {DEFAULT_PREFIX} is {ON_LINK}")
     routes = [route for route in routes if route["destination"] != DEFAULT_PREFIX]
-    check_route_bytes([*routes, {"destination": DEFAULT_PREFIX, "next_hop": gateway}] if gateway else routes, prefixes)
+    # The routes must still fit after any other subnet is deleted.
+    default_routes = [{"destination": DEFAULT_PREFIX, "next_hop": gateway}] if gateway else []
+    check_route_bytes(routes + default_routes, [parse_prefix(subnet.cidr)])
     return {"gateway": gateway, "dns_servers": dns_servers, "routes": routes}
 
 
@@ -222,6 +227,10 @@ def is_host_address(text: str, prefixes: Iterable[Prefix]) -> bool:
 
 def translate_port(port: records.Port) -> JSON | None:
     if port.device_owner in ROUTING_DEVICE_OWNERS:
+        if port.qos_policy_id:
+            raise UnsupportedError(
+                "QoS policies on the ports of routers and floating IPs", f"qos_policy_id is {port.qos_policy_id}"
+            )
         return None
     check_count("fixed_ips", port.ip_addresses, MAX_PORT_IPS)
     fields: JSON = {
@@ -291,7 +300,8 @@ def translate_security_rule(rule: records.SecurityRule) -> JSON:
     protocol = PROTOCOL_NAMES.get(number, str(number))
     fields: JSON = {"security_group": rule.security_group_id, "direction": rule.direction, "protocol": protocol}
     if rule.ethertype == constants.IPv6:
-        if number in IPV6_EXTENSION_HEADERS:
+        # The number 0 stands for any protocol.
+        if number in IPV6_EXTENSION_HEADERS or rule.protocol == "hopopt":
             raise UnsupportedError("rules for IPv6 extension headers", f"protocol is {rule.protocol}")
         fields["ip_version"] = 6
         if number in (constants.PROTO_NUM_ICMP, constants.PROTO_NUM_IPV6_ICMP):
@@ -313,6 +323,7 @@ def translate_security_rule(rule: records.SecurityRule) -> JSON:
 def translate_router(router: records.Router) -> JSON:
     check_gateway_ips(router.gateway.ip_addresses if router.gateway else [])
     routes = translate_routes("routes", router.routes)
+    check_router_addresses(router, routes)
     fields: JSON = {"tenant": get_tenant(router.project_id)}
     if not router.admin_state_up:
         return fields
@@ -335,6 +346,20 @@ def translate_router(router: records.Router) -> JSON:
     return fields | {"interfaces": interfaces, "routes": routes}
 
 
+def check_router_addresses(router: records.Router, routes: list[JSON]) -> None:
+    interface_ips = [interface.ip_address for interface in router.interfaces]
+    for text in [*interface_ips, *(value for route in routes for value in route.values())]:
+        if text.startswith("169.254.") and is_within(parse_prefix(text), IPV4_LINK_LOCAL_PREFIX):
+            raise UnsupportedError(f"a router's interfaces and routes within {IPV4_LINK_LOCAL_PREFIX}", f"the router has {text}")
+    own_ips = [*interface_ips, *(router.gateway.ip_addresses if router.gateway else [])]
+    for route in routes:
+        if route["next_hop"] in map(format_address, own_ips):
+            raise UnsupportedError("routes through the router's own address", f"a nexthop is {route['next_hop']}")
+        if get_ip_version(route["next_hop"]) != get_ip_version(route["destination"]):
+            detail = f"the nexthop for {route['destination']} is {route['next_hop']}"
+            raise UnsupportedError("next hops of another IP version than their destination", detail)
+
+
 def check_gateway_ips(addresses: list[str]) -> None:
     versions = [get_ip_version(address) for address in addresses]
     if 6 in versions and 4 not in versions:
@@ -352,6 +377,20 @@ def list_gateway_prefixes(gateway: records.Gateway | None) -> list[Prefix]:
     return [parse_prefix(cidr) for cidr in gateway.cidrs if get_ip_version(cidr) in versions]
 
 
-def translate_floating_ip(floating_ip: records.FloatingIP) -> JSON:
-    fields = {"network": floating_ip.network_id, "ip": floating_ip.ip_address}
-    return fields | ({"port": floating_ip.port_id, "port_ip": floating_ip.port_ip_address} if floating_ip.port_id else {})
+def translate_floating_ip(floating_ip: records.FloatingIP) -> JSON | None:
+    if not floating_ip.is_allocated:
+        raise UnsupportedError(
+            "changing the fixed_ips or device_owner of a floating IP's port", f"it had {floating_ip.ip_address}"
+        )
+    if floating_ip.port_device_owner in ROUTING_DEVICE_OWNERS:
+        detail = f"device_owner is {floating_ip.port_device_owner} for port {floating_ip.port_id}"
+        raise UnsupportedError("floating IPs on the ports of routers and floating IPs", detail)
+    if floating_ip.network_type == constants.TYPE_GENEVE:
+        if floating_ip.port_id:
+            detail = f"network {floating_ip.network_id} has the type geneve"
+            raise UnsupportedError("associated floating IPs in other than flat and vlan networks", detail)
+        return None
+    fields: JSON = {"network": floating_ip.network_id, "ip": floating_ip.ip_address}
+    if floating_ip.port_id and floating_ip.is_enabled:
+        fields |= {"port": floating_ip.port_id, "port_ip": floating_ip.port_ip_address}
+    return fields

@@ -1,7 +1,6 @@
 """Rejects a Neutron transaction whose result Holdfast would reject or not enforce.
 
 The translation checks each record by itself. This module adds the rules that span records.
-Concurrent transactions can each pass and together break a rule; Holdfast then rejects one.
 """
 
 import itertools
@@ -12,28 +11,60 @@ from sqlalchemy.engine import Connection
 from holdfast_neutron import kinds, reader, records, translation
 from holdfast_neutron.errors import UnsupportedError
 from holdfast_neutron.kinds import Key
+from holdfast_neutron.locks import lock_names
 
 
 def validate_resources(connection: Connection, keys: Collection[Key]) -> None:
     """Raises UnsupportedError."""
-    for key, record in kinds.load_records(connection, keys).items():
+    ids = kinds.group_ids(keys)
+    lock_names(connection, ids[kinds.NETWORK])
+    router_ids = ids[kinds.ROUTER] | reader.fetch_ids(connection, reader.ROUTERS_OF_NETWORKS, ids[kinds.NETWORK])
+    lock_names(connection, router_ids)
+    for key, record in kinds.load_records(connection, {*keys, *kinds.create_keys(kinds.ROUTER, router_ids)}).items():
         kinds.KINDS[key.kind].translate_record(record)
         match record:
-            case records.Network():
-                router_ids = reader.fetch_ids(connection, reader.ROUTERS_OF_NETWORKS, [record.id])
-                for router in reader.load_routers(connection, router_ids).values():
-                    validate_router(connection, router)
+            case records.Network() if record.is_provider:
+                validate_outside_addresses(connection, record.id, list_next_hops(record))
             case records.Router():
                 validate_router(connection, record)
             case records.FloatingIP():
-                check_floating_network(reader.load_networks(connection, [record.network_id])[record.network_id])
+                validate_floating_ip(connection, record)
+
+
+def list_next_hops(network: records.Network) -> set[str]:
+    options = [subnet["dhcp"] for subnet in translation.translate_network(network)["subnets"] if "dhcp" in subnet]
+    next_hops = {route["next_hop"] for dhcp in options for route in dhcp.get("routes", [])}
+    return next_hops | {dhcp["gateway"] for dhcp in options if dhcp.get("gateway")}
+
+
+def validate_outside_addresses(connection: Connection, network_id: str, addresses: Collection[str]) -> None:
+    """None of addresses may be both a next hop of the network and the address of a gateway or floating IP."""
+    lock_names(connection, (f"{network_id} {address}" for address in addresses))
+    next_hops = list_next_hops(reader.load_networks(connection, [network_id])[network_id]).intersection(addresses)
+    statement = reader.OUTSIDE_ADDRESSES.where(reader.allocations.c.network_id == network_id)
+    if conflicts := reader.fetch_ids(connection, statement, next_hops):
+        detail = f"{min(conflicts)} is both in network {network_id}"
+        raise UnsupportedError("a gateway or floating IP as the gateway_ip of a subnet or the nexthop of host_routes", detail)
+
+
+def validate_floating_ip(connection: Connection, floating_ip: records.FloatingIP) -> None:
+    validate_outside_addresses(connection, floating_ip.network_id, [floating_ip.ip_address])
+    if floating_ip.port_id:
+        lock_names(connection, [floating_ip.port_id])
+        ids = reader.fetch_ids(connection, reader.FLOATING_IPS_OF_PORTS, [floating_ip.port_id]) - {floating_ip.id}
+        for other in reader.load_floating_ips(connection, ids).values():
+            if other.port_ip_address == floating_ip.port_ip_address:
+                raise UnsupportedError("two floating IPs on one fixed IP", f"{other.port_ip_address} has {other.ip_address}")
 
 
 def validate_router(connection: Connection, router: records.Router) -> None:
-    networks = reader.load_networks(connection, {interface.network_id for interface in router.interfaces})
-    if other_ids := reader.fetch_ids(connection, reader.ROUTERS_OF_NETWORKS, networks) - {router.id}:
+    network_ids = {interface.network_id for interface in router.interfaces}
+    lock_names(connection, network_ids)
+    if other_ids := reader.fetch_ids(connection, reader.ROUTERS_OF_NETWORKS, network_ids) - {router.id}:
         raise UnsupportedError("several routers on one network", f"router {min(other_ids)} is attached to it")
-    check_router_networks(router, networks)
+    check_router_networks(router, reader.load_networks(connection, network_ids))
+    if router.gateway:
+        validate_outside_addresses(connection, router.gateway.network_id, router.gateway.ip_addresses)
 
 
 def check_router_networks(router: records.Router, networks: Mapping[str, records.Network]) -> None:
@@ -64,8 +95,3 @@ def check_router_networks(router: records.Router, networks: Mapping[str, records
         if not translation.is_host_address(route.next_hop, reachable_prefixes):
             detail = f"the nexthop for {route.destination} is {route.next_hop}"
             raise UnsupportedError("routes whose next hop is not behind an enabled interface or the gateway", detail)
-
-
-def check_floating_network(network: records.Network) -> None:
-    if not network.is_provider:
-        raise UnsupportedError("floating IPs in other than flat and vlan networks", f"network {network.id} has the type geneve")

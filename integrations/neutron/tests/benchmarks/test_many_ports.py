@@ -6,7 +6,7 @@ One network and one group have all ports, which are on in-memory switches and be
 import os
 import time
 
-from holdfast_neutron import change_queue, comparison, kinds, reader, tables
+from holdfast_neutron import change_queue, kinds, reader, tables
 from testbed.cloud import Project
 from testbed.hypervisor import start_memory_agent
 from testbed.processes import wait_until
@@ -55,7 +55,8 @@ def test_launch_and_changes_of_a_large_network(cloud):
         assert count_events() == PORT_COUNT
 
     started_at = time.perf_counter()
-    comparison.queue_repairs(cloud.deployment, keys)
+    with cloud.database.engine.begin() as connection:
+        change_queue.add_keys(connection, change_queue.INTENT, keys)
     measure_statuses("launch", started_at, 0)
     assert cloud.count_rows(reader.ports, reader.ports.c.network_id == network["id"], reader.ports.c.status != "ACTIVE") == 0
 

@@ -136,5 +136,4 @@ def test_no_drift_after_tempest():
     assert int(cloud.get_variable(tables.FENCE_VERSION)) > initial_version, "Tempest has changed nothing"
     cloud.assert_no_drift()
     # Tempest deletes what it creates, so the comparison alone would miss a rejected write.
-    log_lines = (get_directory("logs") / f"{cloud.neutron.name}.log").read_text().splitlines()
-    assert [line for line in log_lines if "Cannot write" in line] == []
+    assert cloud.neutron.list_log_lines("Cannot write") == []

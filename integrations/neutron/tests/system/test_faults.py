@@ -1,12 +1,7 @@
 """Holdfast's intent ends equal to Neutron's database, whatever fails."""
 
-import contextlib
-import dataclasses
-import os
 import random
-import signal
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -16,24 +11,13 @@ from holdfast_neutron import tables
 from holdfast_neutron.client import RejectedError, UnavailableError
 from holdfast_neutron.synchronizer import synchronize_batch
 from testbed.cloud import Project
+from testbed.faults import intercept_writes, run_unreliable_synchronizer
 from testbed.hypervisor import Guest
 from testbed.neutron_server import ApiError
-from testbed.processes import run_command, wait_until
+from testbed.processes import wait_until
 
 # Neutron's tables cannot hold the last character.
 OPERATOR_NETWORK = "of-an-operator-\U0001f310"
-
-
-class InterceptingClient:
-    """Passes each write to intercept, together with the function that sends it."""
-
-    def __init__(self, client, intercept):
-        self.get_resource, self.get_resources = client.get_resource, client.get_resources
-        self.apply_operations = lambda operations: intercept(lambda: client.apply_operations(operations))
-
-
-def intercept_writes(cloud, intercept):
-    return dataclasses.replace(cloud.deployment, client=InterceptingClient(cloud.cluster.create_client(), intercept))
 
 
 def capture_write(cloud):
@@ -118,23 +102,6 @@ class ApiLoad:
                     neutron.delete_resource("port", previous)
                 self.project.create_port(self.subnet, **fields)
 
-    def run_unreliable_synchronizer(self):
-        """Competes with the worker, as one that has lost its lease does. It delays and loses writes and responses."""
-        generator = random.Random(0)
-
-        def intercept(send):
-            time.sleep(generator.choice([0, 0, 0.02, 0.5]))
-            fault = generator.choice(["none", "lost write", "lost response"])
-            version = None if fault == "lost write" else send()
-            if fault != "none":
-                raise UnavailableError(fault)
-            return version
-
-        deployment = intercept_writes(self.cloud, intercept)
-        while not self.is_finished.wait(0.02):
-            with contextlib.suppress(UnavailableError):
-                synchronize_batch(deployment)
-
     def wait_for_requests(self, count):
         expected_count = self.success_count + count
         wait_until(f"{count} more requests have succeeded", lambda: self.success_count >= expected_count)
@@ -145,7 +112,7 @@ def test_leader_and_workers_are_killed_under_load(cloud, neutron, project):
     guest = project.boot_guest(load.subnet, cloud.hypervisors[0])
     with ThreadPoolExecutor(load.CLIENT_COUNT + 1) as executor:
         futures = [executor.submit(load.run_client, index) for index in range(load.CLIENT_COUNT)]
-        futures.append(executor.submit(load.run_unreliable_synchronizer))
+        futures.append(executor.submit(run_unreliable_synchronizer, cloud, load.is_finished))
         try:
             load.wait_for_requests(20)
             leader = cloud.cluster.wait_for_leader()
@@ -154,9 +121,7 @@ def test_leader_and_workers_are_killed_under_load(cloud, neutron, project):
             # Neutron gives up on a request after many conflicts with concurrent updates of the same port.
             assert [error for error in load.failures if getattr(error, "status", None) != 409] == []
 
-            # Neutron replaces its worker processes.
-            for pid in run_command(f"ps --no-headers -o pid --ppid {neutron.process.pid}").stdout.split():
-                os.kill(int(pid), signal.SIGKILL)
+            neutron.kill_workers()
             late_guest = Guest(cloud.hypervisors[1], project.create_port(load.subnet, cloud.hypervisors[1]))
             load.wait_for_requests(20)
         finally:
@@ -164,6 +129,7 @@ def test_leader_and_workers_are_killed_under_load(cloud, neutron, project):
         for future in futures:
             future.result()
     neutron.wait_for_status("port", late_guest.port, "ACTIVE")
+    wait_until("Nova has the plugged event", lambda: cloud.nova.list_plugged_events(late_guest.port))
     late_guest.request_address()
     late_guest.wait_for_ping(guest.address)
     cloud.cluster.start_controller(leader)

@@ -1,7 +1,10 @@
 """Each state that Neutron accepts is either refused before its commit, or enforced."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
+from holdfast_neutron.locks import lock_names
 from testbed.hypervisor import PHYSICAL_NETWORK
 from testbed.neutron_server import ApiError
 
@@ -19,6 +22,7 @@ def test_unsupported_subnets(neutron, project):
         "host_routes in an IPv6", project.create_subnet, "2001:db8::/64", network, ip_version=6, host_routes=ipv6_routes
     )
     assert_refused("gateway_ip is 127.0.0.1", project.create_subnet, "10.0.1.0/24", network, gateway_ip="127.0.0.1")
+    assert_refused("cidr is 64.0.0.0/2", project.create_subnet, "64.0.0.0/2", network)
     subnet = project.create_subnet("10.0.1.0/24", network)
     assert_refused("mtu is 500", neutron.update_resource, "network", network, mtu=500)
     routes = [{"destination": "0.0.0.0/0", "nexthop": "0.0.0.0"}]
@@ -39,6 +43,7 @@ def test_fields_of_hidden_extensions(project):
 def test_unsupported_rules_and_ports(neutron, project):
     group = project.create_resource("security_group", name="web")
     assert_refused("protocol is ipv6-frag", project.create_rule, group, ethertype="IPv6", protocol="ipv6-frag")
+    assert_refused("protocol is hopopt", project.create_rule, group, ethertype="IPv6", protocol="hopopt")
     assert_refused("protocol is udplite", project.create_rule, group, protocol="udplite", port_range_min=5, port_range_max=6)
     address_group = project.create_resource("address_group", addresses=["192.0.2.0/24"])
     assert_refused("support address groups", project.create_rule, group, remote_address_group_id=address_group["id"])
@@ -78,10 +83,64 @@ def test_unsupported_routers(cloud, neutron, project):
     neutron.update_resource("router", router, routes=routes[:1])
     [interface] = neutron.list_resources("port", device_id=router["id"], network_id=subnet["network_id"])
     assert_refused("not behind an enabled", neutron.update_resource, "port", interface, admin_state_up=False)
-    overlay = project.create_resource("network", **{"router:external": True})
-    project.create_subnet("10.0.5.0/24", overlay)
-    assert_refused("type geneve", project.create_resource, "floatingip", floating_network_id=overlay["id"])
-    assert neutron.list_resources("port", network_id=overlay["id"]) == []
+    link_local_routes = [{"destination": "169.254.7.0/24", "nexthop": "10.0.1.5"}]
+    assert_refused("169.254.7.0/24", neutron.update_resource, "router", router, routes=link_local_routes)
+    assert_refused("own address", neutron.update_resource, "port", interface, fixed_ips=[{"ip_address": "10.0.1.5"}])
+    policy = neutron.call_api("POST", "qos/policies", {"policy": {"project_id": project.id}})["policy"]
+    assert_refused("QoS policies", neutron.update_resource, "port", interface, qos_policy_id=policy["id"])
+
+
+def test_unsupported_floating_ips(cloud, neutron, project):
+    def create_external_network(cidr, **fields):
+        network = project.create_resource("network", **{"router:external": True} | fields)
+        return network, project.create_subnet(cidr, network, enable_dhcp=False)
+
+    def create_floating_ip(network, **fields):
+        return project.create_resource("floatingip", floating_network_id=network["id"], **fields)
+
+    def set_gateway(network):
+        neutron.update_resource("router", router, external_gateway_info={"network_id": network["id"]})
+
+    subnet, router = project.create_subnet("10.0.1.0/24"), project.create_resource("router")
+    interface, port = project.add_interface(router, subnet_id=subnet["id"]), project.create_port(subnet)
+    overlay, _ = create_external_network("10.0.5.0/24")
+    set_gateway(overlay)
+    assert_refused("type geneve", create_floating_ip, overlay, port_id=port["id"])
+    assert neutron.list_resources("port", network_id=overlay["id"], device_owner="network:floatingip") == []
+    assert_refused("type geneve", neutron.update_resource, "floatingip", create_floating_ip(overlay), port_id=port["id"])
+
+    provider = {"provider:network_type": "vlan", "provider:physical_network": PHYSICAL_NETWORK, "provider:segmentation_id": 8}
+    network, external_subnet = create_external_network("10.0.6.0/24", **provider)
+    floating_ip = create_floating_ip(network, floating_ip_address="10.0.6.10")
+    routes = [{"destination": "10.9.0.0/16", "nexthop": next_hop} for next_hop in ("10.0.6.10", "10.0.6.11")]
+    assert_refused("10.0.6.10 is both", neutron.update_resource, "subnet", external_subnet, host_routes=routes[:1])
+    neutron.update_resource("subnet", external_subnet, host_routes=routes[1:])
+    assert_refused("10.0.6.11 is both", create_floating_ip, network, floating_ip_address="10.0.6.11")
+    neutron.update_resource("subnet", external_subnet, host_routes=[])
+    set_gateway(network)
+    assert_refused("ports of routers", neutron.update_resource, "floatingip", floating_ip, port_id=interface["port_id"])
+    [own_port] = neutron.list_resources("port", device_id=floating_ip["id"])
+    assert_refused("changing the fixed_ips", neutron.update_resource, "port", own_port, fixed_ips=[])
+
+    neutron.update_resource("floatingip", floating_ip, port_id=port["id"])
+    for kind, resource in (("port", own_port), ("network", network)):
+        for is_enabled in (False, True):
+            neutron.update_resource(kind, resource, admin_state_up=is_enabled)
+            cloud.wait_until_idle()
+            assert ("port" in cloud.cluster.find_resource("floating_ip", floating_ip["id"])) == is_enabled
+
+
+def test_concurrent_requests_cannot_break_a_rule_together(cloud, project):
+    router, networks = project.create_resource("router"), [project.create_resource("network") for _ in range(2)]
+    for index, network in enumerate(networks):
+        project.add_interface(router, subnet_id=project.create_subnet(f"10.0.{index}.0/24", network)["id"])
+    # Both requests take their snapshots before either commits.
+    with ThreadPoolExecutor() as executor, cloud.database.engine.begin() as connection:
+        lock_names(connection, [router["id"]])
+        requests = [executor.submit(project.create_subnet, "10.0.9.0/24", network) for network in networks]
+        cloud.database.wait_for_lock_waits(2)
+    [error] = [request.exception() for request in requests if request.exception()]
+    assert "overlapping subnets" in str(error)
 
 
 def test_every_update_reaches_holdfast(cloud, neutron, project):

@@ -34,8 +34,8 @@ def test_port_is_active_only_while_it_has_an_interface(cloud, neutron, project):
         port["binding:vif_details"].items() >= {"bridge_name": "br-int", "datapath_type": "netdev", "port_filter": True}.items()
     )
     wait_for_state(cloud, port, "state", {"down"})
-    assert neutron.get_resource("port", port)["status"] == "DOWN"
-    assert cloud.nova.list_plugged_events(port) == []
+    port = neutron.get_resource("port", port)
+    assert (port["status"], cloud.nova.list_plugged_events(port)) == ("DOWN", [])
 
     refusal_count, cloud.nova.is_available = cloud.nova.refusal_count, False
     try:

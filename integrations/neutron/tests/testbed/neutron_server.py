@@ -1,6 +1,9 @@
 """A neutron-server without Keystone or a message broker, and a client of its API."""
 
 import json
+import os
+import re
+import signal
 import socket
 import sys
 
@@ -67,6 +70,7 @@ max_header_size = 30
 network_vlan_ranges = {physical_network}
 [quotas]
 quota_port = -1
+quota_security_group_rule = -1
 [holdfast]
 endpoints = {endpoints}
 ca_file = {files[0]}
@@ -116,6 +120,16 @@ class NeutronServer:
                 return connection.connect_ex(("127.0.0.1", self.api_port)) == 0
 
         wait_until("Neutron listens", is_listening)
+
+    def list_log_lines(self, pattern):
+        return [
+            line for line in (get_directory("logs") / f"{self.name}.log").read_text().splitlines() if re.search(pattern, line)
+        ]
+
+    def kill_workers(self):
+        """Neutron replaces them."""
+        for pid in run_command(f"ps --no-headers -o pid --ppid {self.process.pid}").stdout.split():
+            os.kill(int(pid), signal.SIGKILL)
 
     def call_api(self, method, path, body=None):
         # A new connection for each request spreads the requests over the workers.
