@@ -1,13 +1,15 @@
 # A tenant whose guest boots from a cloud image: it gets its addresses from DHCP and SLAAC, and its key
 # and user data from the metadata service. It needs the hypervisors hv-0 and hv-1, whose
 # agents have --metadata-url, --metadata-secret-file and --bridge-mappings physical:BRIDGE.
+# The physical router needs a route for 2001:db8:1::/64 to 2001:db8:100::5.
 # Apply it with: holdfast apply -f examples/cloud-guest.yaml
 network:
   id: internet
   tenant: operator
-  cidrs: [198.51.100.0/24]
+  cidrs: [198.51.100.0/24, "2001:db8:100::/64"]
   provider: {physical_network: physical}
   dhcp: {gateway: 198.51.100.1}
+  subnets: [{cidr: "2001:db8:100::/64", dhcp: {gateway: "2001:db8:100::1"}}]
 ---
 network:
   id: shop
@@ -23,8 +25,8 @@ router:
   interfaces:
     - {network: shop, ip: 10.0.1.1, mac: "02:00:00:00:01:01"}
     - {network: shop, ip: "2001:db8:1::1", mac: "02:00:00:00:01:01"}
-  # Source NAT. The first live hypervisor of the list holds the address.
-  gateway: {network: internet, ips: [198.51.100.5], hypervisors: [hv-0, hv-1]}
+  # Source NAT for IPv4, and routing for IPv6. The first live hypervisor of the list holds the addresses.
+  gateway: {network: internet, ips: [198.51.100.5, "2001:db8:100::5"], hypervisors: [hv-0, hv-1]}
 ---
 security_group: {id: shop, tenant: shop}
 ---

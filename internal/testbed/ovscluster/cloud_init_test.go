@@ -166,14 +166,14 @@ func TestCloudInitGuest(t *testing.T) {
 	require.Equal(t, "198.51.100.5", serverEnd.RemoteAddr().(*net.TCPAddr).IP.String())
 	guest.waitForText(t, "ip -6 address show dev eth0 -tentative", port.Ips[1]+"/64", true)
 	guest.waitForText(t, "ip -6 route show default", "proto ra", true)
-	neighbor := s.addIPv6Machine(t, 1, network.Id, "10.0.1.11")
-	neighbor.port.PortSecurityDisabled = true
-	s.applyIntent(t, intenttest.Put(neighbor.port))
-	ipv6ClientEnd, ipv6ServerEnd := guest.openPair(t, neighbor, 8080)
+	upstream, ipv6Remote := s.configureOutsideIPv6(t)
+	upstream.MustRun(t, "ip route add 2001:db8:1::/64 via 2001:db8:100::5")
+	ipv6ClientEnd, ipv6ServerEnd := guest.openPair(t, ipv6Remote, 8080)
+	require.Equal(t, port.Ips[1], ipv6ServerEnd.RemoteAddr().(*net.TCPAddr).IP.String())
 	downloads := []func(string){startDownload(t, serverEnd, clientEnd), startDownload(t, ipv6ServerEnd, ipv6ClientEnd)}
 	requireProgress := func(stage string) {
 		for index, requireDownloadProgress := range downloads {
-			requireDownloadProgress(fmt.Sprintf("%s, from %s", stage, []netip.Addr{remoteAddress, neighbor.ip}[index]))
+			requireDownloadProgress(fmt.Sprintf("%s, from %s", stage, []netip.Addr{remoteAddress, ipv6Remote.ip}[index]))
 		}
 	}
 	requireProgress("before any fault")
@@ -185,7 +185,6 @@ func TestCloudInitGuest(t *testing.T) {
 	port.MigrationTarget = "hv-1"
 	s.applyIntent(t, intenttest.Put(port))
 	ovstest.WaitUntil(t, "the target has the connections", func() bool {
-		// The neighbor's port has no port security, and so no entries.
 		entries := s.hosts[1].MustRun(t, "ovs-appctl dpctl/dump-conntrack")
 		return strings.Contains(entries, "src="+port.Ips[0]) && strings.Contains(entries, "src="+port.Ips[1])
 	})

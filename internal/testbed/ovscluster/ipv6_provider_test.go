@@ -12,15 +12,20 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 )
 
-// addProviderIPv6 adds 2001:db8:100::/64 to the network public, and returns the physical router, and the same machine under an address behind it.
+// addProviderIPv6 adds 2001:db8:100::/64 to the network public, and returns the results of configureOutsideIPv6.
 func (s *providerSite) addProviderIPv6(t *testing.T, mode string) (router, remote *machine) {
 	s.addDualStackTenant(t)
+	s.applyIntent(t, intenttest.Put(newPublicIPv6Network(mode)))
+	return s.configureOutsideIPv6(t)
+}
+
+// configureOutsideIPv6 returns the physical router, and the same machine under an address behind it.
+func (s *providerSite) configureOutsideIPv6(t *testing.T) (router, remote *machine) {
 	router, remote = s.outside.withIPv6(t, getIPv6(s.outside.ip)), s.outside.at("2001:db8:ffff::1")
 	router.MustRun(t, "ip link set eth0 type bridge mcast_snooping 0")
 	router.setIPv6Option(t, "conf/all/forwarding", "1")
 	router.MustRun(t, "ip address add %s/64 dev eth0 nodad", router.ip)
 	router.MustRun(t, "ip address add %s/128 dev lo", remote.ip)
-	s.applyIntent(t, intenttest.Put(newPublicIPv6Network(mode)))
 	return router, remote
 }
 
