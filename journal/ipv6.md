@@ -32,4 +32,4 @@ Forged advertisements, redirects and fragmented neighbor messages need no flow e
 
 A switch with 10,000 ports of one remote group has 30,632 flows of 39 bytes in memory. With both families it has 60,639, of 64 bytes on average, and computing and compiling its view takes 104 ms instead of 34.
 
-**Open.** Neither the checker's traces nor the differential test send IPv6 through a provider network or a gateway. A gateway needs an IPv4 address. Nothing checks a tenant's prefixes before they are routed out.
+**A gateway without IPv4** keeps the election in ARP, for 253.0.0.0 plus its router's number. A second election in neighbor discovery would have doubled the protocol. A hash of the IPv6 address would collide in one of 130 networks with 2,000 gateways. [Routed CIDRs](routed-cidrs.md) has the checks of a tenant's prefixes.

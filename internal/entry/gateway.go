@@ -63,17 +63,19 @@ type LocalGateway struct {
 	IsSNATDisabled  bool
 	// IsSoleCandidate lets the switch answer ARP, because no other hypervisor can take the address over.
 	IsSoleCandidate bool
+	// IsTrusted lets a packet leave untranslated from any source.
+	IsTrusted bool
 }
 
 // Encode returns the entry.
 func (g LocalGateway) Encode() Entry {
 	return newEscapedEntry(KindLocalGateway, uint64(g.Router)<<16|uint64(g.Slot),
-		encodeBool(g.IsSoleCandidate)<<57|encodeBool(g.IsSNATDisabled)<<56|uint64(g.Network)<<32|uint64(g.IP))
+		encodeBool(g.IsTrusted)<<58|encodeBool(g.IsSoleCandidate)<<57|encodeBool(g.IsSNATDisabled)<<56|uint64(g.Network)<<32|uint64(g.IP))
 }
 
 // LocalGateway decodes an entry of KindLocalGateway.
 func (e Entry) LocalGateway() LocalGateway {
-	return LocalGateway{uint16(e.Key), uint32(e.Key>>16) & MaxNetwork, uint32(e.Value>>32) & MaxNetwork, IP(e.Value), e.Value>>56&1 == 1, e.Value>>57&1 == 1}
+	return LocalGateway{uint16(e.Key), uint32(e.Key>>16) & MaxNetwork, uint32(e.Value>>32) & MaxNetwork, IP(e.Value), e.Value>>56&1 == 1, e.Value>>57&1 == 1, e.Value>>58&1 == 1}
 }
 
 // GatewayZone, in PartitionLocalPorts, has what only the agent needs of the LocalGateway in Slot.

@@ -7,6 +7,6 @@ func TestGatewayEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindGateway, Entry.Gateway, Gateway{}, Gateway{MaxNetwork, ip, 65535, 0}, Gateway{MaxNetwork, ip, 0, 65535})
 	checkRoundTrip(t, KindGatewayCandidate, Entry.GatewayCandidate, GatewayCandidate{255, false, ip}, GatewayCandidate{0, true, ip})
 	checkRoundTrip(t, KindGatewayRoute, Entry.GatewayRoute, GatewayRoute{}, GatewayRoute{Prefix{ip, 32}, MaxNetwork, ip})
-	checkRoundTrip(t, KindLocalGateway, Entry.LocalGateway, LocalGateway{MaxSlot, MaxNetwork, MaxNetwork, ip, true, false}, LocalGateway{IsSoleCandidate: true})
+	checkRoundTrip(t, KindLocalGateway, Entry.LocalGateway, LocalGateway{MaxSlot, MaxNetwork, MaxNetwork, ip, true, false, true}, LocalGateway{IsSoleCandidate: true})
 	checkRoundTrip(t, KindGatewayZone, Entry.GatewayZone, GatewayZone{MaxSlot, MaxNetwork, 0}, GatewayZone{Generation: 1<<40 - 1})
 }

@@ -91,13 +91,14 @@ const (
 	KindIPv6Link          Kind = 0x87
 	KindIPv6LocalNeighbor Kind = 0x88
 	KindIPv6Gateway       Kind = 0x89
+	KindDetachedCIDR      Kind = 0x8a
 	KindIPv6Route         Kind = 0xc0
 	KindIPv6Candidate     Kind = 0xc1
 	KindIPv6Subnet        Kind = 0xc2
 	KindIPv6DNSServer     Kind = 0xc3
 	KindIPv6LocalGateway  Kind = 0xc4
 
-	firstWideKind, wideKindLimit           Kind = 0x80, 0x8a
+	firstWideKind, wideKindLimit           Kind = 0x80, 0x8b
 	firstWideValueKind, wideValueKindLimit Kind = 0xc0, 0xc5
 )
 

@@ -3,6 +3,7 @@ package entry
 import (
 	"encoding/hex"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -35,7 +36,8 @@ func TestEscapedAndWideEntriesRoundTrip(t *testing.T) {
 	checkRoundTrip(t, KindIPv6DNSServer, Entry.IPv6DNSServer, IPv6DNSServer{}, IPv6DNSServer{host, 7, IPv6{1, 2}})
 	checkRoundTrip(t, KindIPv6Route, Entry.IPv6Route, IPv6Route{}, IPv6Route{IPv6Prefix{maxIPv6, 128}, true, MaxNetwork, IPv6{1, 2}, true})
 	checkRoundTrip(t, KindIPv6Gateway, Entry.IPv6Gateway, IPv6Gateway{}, IPv6Gateway{MaxNetwork, 1<<32 - 1})
-	checkRoundTrip(t, KindIPv6LocalGateway, Entry.IPv6LocalGateway, IPv6LocalGateway{}, IPv6LocalGateway{LocalGateway{MaxSlot, MaxNetwork, MaxNetwork, 1<<32 - 1, false, true}, maxIPv6, 7})
+	checkRoundTrip(t, KindIPv6LocalGateway, Entry.IPv6LocalGateway, IPv6LocalGateway{}, IPv6LocalGateway{LocalGateway{MaxSlot, MaxNetwork, MaxNetwork, 1<<32 - 1, false, true, true}, maxIPv6, 7})
+	checkRoundTrip(t, KindDetachedCIDR, Entry.DetachedCIDR, DetachedCIDR{1, netip.MustParsePrefix("10.0.0.0/8")}, DetachedCIDR{MaxNetwork, host.Prefix()})
 }
 
 func TestEntriesOfALaterReleaseAreInvalid(t *testing.T) {

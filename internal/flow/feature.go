@@ -59,6 +59,7 @@ var features = []*feature{
 	&peerOwnerFeature,
 	&publicAddressFeature,
 	&metadataFeature, &portLimitFeature, &sharingFeature,
+	&gatewaySourceFeature, &detachedCIDRFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

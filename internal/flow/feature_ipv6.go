@@ -89,6 +89,9 @@ const (
 	shapeIPv6GatewaySolicitation
 	shapeIPv6GatewayReflection
 	shapeIPv6GatewayLocalSolicitation
+	shapeIPv6GatewaySource
+	shapeIPv6GatewayOwnSource
+	shapeDetachedCIDR
 )
 
 // The requests for IPv6 packets.

@@ -11,10 +11,8 @@ import (
 // tunnel to it are those of IPv4. The holder checks both MTUs, and its agent sends the errors and answers the pings.
 var ipv6GatewayFeature = feature{
 	staticRules: []Rule{
-		// The lookup leaves a network only for a source in one of the router's CIDRs, which is forged.
-		newIPv6Rule(TableGatewayInbound, priorityNormal, []Match{matchEntered},
-			Move{FieldSourceIPv6, RegisterNeighborIPv6}, SetField{RegisterNetwork, 0}, SetField{RegisterLookup, lookupOwner}, Resubmit{TableIPv6DomainNetwork},
-			SetField{RegisterLookup, lookupNone}, clearNeighborIPv6, Resubmit{TableGatewayRouting}),
+		// A source in one of the router's CIDRs is forged.
+		newIPv6Rule(TableGatewayInbound, priorityNormal, []Match{matchEntered}, slices.Concat(lookUpIPv6SourceCIDR, []Action{Resubmit{TableGatewayRouting}})...),
 		newIPv6Rule(TableIPv6Resolved, priorityOverride+2, []Match{matchRouterKind, matchOutsideMAC}, newRequest(RequestIPv6Router)...),
 	},
 	// Unless stated otherwise, a scope is the router, and an address is the network above the gateway's IPv4 address.
@@ -135,10 +133,10 @@ func compileIPv6GatewayRoute(router uint64, route entry.IPv6Route) flowList {
 	}
 }
 
-func compileIPv6LocalGateway(record entry.Record) flowList {
+func compileIPv6LocalGateway(record entry.Record) (list flowList) {
 	gateway, none := record.IPv6LocalGateway(), entry.IPv6{}
 	slot, router, network, mac := uint64(gateway.Slot), uint64(gateway.Router), uint64(gateway.Network), uint64(entry.GetFloatingMAC(gateway.IP))
-	flows := flowList{
+	flows := append(make([]Flow, 0, len(list)),
 		newWideFlow(shapeIPv6GatewaySolicitation, network, 0, gateway.IPv6, slot<<32|router, none),
 		newWideFlow(shapeIPv6GatewayLocalSolicitation, network, 0, gateway.IPv6, slot, none),
 		newWideFlow(shapeIPv6LocalNeighbor, network, 0, gateway.IPv6, mac, none),
@@ -146,12 +144,16 @@ func compileIPv6LocalGateway(record entry.Record) flowList {
 		newFlow(shapeIPv6GatewayInput, packWords(gateway.Network, uint32(gateway.IP)), 0, router),
 		newWideFlow(shapeIPv6GatewayOwn, router, 0, gateway.IPv6, 0, none),
 		newFlow(shapeIPv6GatewayRouting, router, 0, uint64(gateway.TunnelIP)),
-	}
+	)
 	if gateway.IsSoleCandidate {
 		flows[0].Value |= soleCandidateFlag << 32
-		flows[7] = newWideFlow(shapeIPv6GatewayReflection, network, 0, gateway.IPv6, mac, none)
+		flows = append(flows, newWideFlow(shapeIPv6GatewayReflection, network, 0, gateway.IPv6, mac, none))
 	}
-	return flows
+	if !gateway.IsTrusted {
+		flows = append(flows, newFlow(shapeIPv6GatewaySource, router, 0, 0), newWideFlow(shapeIPv6GatewayOwnSource, router, 0, gateway.IPv6, 0, none))
+	}
+	copy(list[:], flows)
+	return list
 }
 
 // NewIPv6RoutingActions returns the actions that route a packet of the gateway in slot itself, to either side. tunnelIP is the hypervisor's.

@@ -27,11 +27,7 @@ var (
 		Untrack{}, SetField{RegisterPhase, phaseSourceTranslated}, SetField{RegisterRequest, 0}, SetField{RegisterMTU, mtuProviderChecked},
 		SetField{RegisterOrigin, originVerified}, SetField{registerPeer, 0}, Resubmit{TableOutbound},
 	}
-	// checkOutsideSource sets RegisterOwner if the source is in a CIDR of the router.
-	checkOutsideSource = []Action{
-		Untrack{}, SetField{registerHolder, holderUntranslated}, SetField{RegisterOwner, 0}, Move{FieldSourceIP, RegisterNeighborIP}, Push{RegisterNetwork},
-		SetField{RegisterLookup, lookupDomain}, Resubmit{TableDomainNetwork}, SetField{RegisterLookup, lookupNone}, Pop{RegisterNetwork}, Resubmit{TableGatewayRouting},
-	}
+	checkOutsideSource = slices.Concat([]Action{Untrack{}, SetField{registerHolder, holderUntranslated}}, lookUpSourceCIDR, []Action{Resubmit{TableGatewayRouting}})
 )
 
 // newGatewayErrorExemption admits an ICMP error from any source, because an outside router may have a private address, and an error needs a connection.
@@ -169,7 +165,10 @@ func compileLocalGateway(record entry.Record) flowList {
 	gateway := record.LocalGateway()
 	slot, router, ip, address := uint64(gateway.Slot), uint64(gateway.Router), uint64(gateway.IP), packWords(gateway.Network, uint32(gateway.IP))
 	outbound, inbound := newFlow(shapeGatewayOutbound, router, 0, slot<<32|ip), newFlow(shapeGatewayInbound, router, ip, 0)
-	var ownAddress Flow
+	var ownAddress, source, ownSource Flow
+	if gateway.IsSNATDisabled && !gateway.IsTrusted {
+		source, ownSource = newFlow(shapeGatewaySource, router, 0, 0), newFlow(shapeGatewayOwnSource, router, ip, 0)
+	}
 	if gateway.IsSNATDisabled {
 		ownAddress = newFlow(shapeGatewayOwnAddress, router, ip, 0)
 		outbound, inbound = newFlow(shapeGatewayRoutedOutbound, router, uint64(gateway.Network), slot<<32|ip), newFlow(shapeGatewayRoutedInbound, router, 0, 0)
@@ -182,6 +181,6 @@ func compileLocalGateway(record entry.Record) flowList {
 		outbound, inbound, newFlow(shapeGatewayTunnel, router, address, 0), newFlow(shapeGatewayZone, slot, router, address),
 		newFlow(shapeGatewayInput, address, 0, router), newFlow(shapeGatewayEntry, router, 0, slot), newFlow(shapeGatewayEcho, router, ip, 0),
 		newFlow(shapeGatewayARP, address, 0, arpValue), newFlow(shapeGatewayConflict, address, 0, slot), newFlow(shapePortAgent, slot, 0, 0),
-		ownAddress,
+		ownAddress, source, ownSource,
 	}
 }

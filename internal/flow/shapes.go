@@ -150,6 +150,8 @@ const (
 	shapeIngressLimit
 	shapeHostTenant
 	shapeDomainTenant
+	shapeGatewaySource
+	shapeGatewayOwnSource
 )
 
 // The wide shapes are in feature_ipv6.go. Those from wideShapeLimit on are in unpacked_flags.go.

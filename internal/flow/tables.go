@@ -125,6 +125,9 @@ var tableDescriptions = map[Table]tableDescription{
 	TableGatewayZone:     {"gateway: conntrack zone", "conntrack returned the packet from another zone"},
 	TableGatewayInbound:  {"gateway: inbound", "the hypervisor does not hold the gateway or the virtual IP, or the packet is not for its IP"},
 	TableGatewayRouting:  {"gateway: routing", "the packet is no reply to a connection through the gateway, or its source is in a CIDR of the router"},
+	TableGatewaySource:   {"gateway: source", "the source is outside the router's CIDRs, and the provider network does not trust its tenant"},
+
+	TableDetachedCIDR: {"detached CIDR", "the source is in a CIDR that overlaps another network of the router, and so reaches only that CIDR"},
 }
 
 // Name returns the table's purpose in a few words.

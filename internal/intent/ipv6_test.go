@@ -75,7 +75,7 @@ func TestInvalidIPv6FieldsAreNamed(t *testing.T) {
 		`routes[0].next_hop "10.6.0.2"`:                             newIPv6Router(&holdfastv1.Route{Destination: "::/0", NextHop: "10.6.0.2"}),
 		`routes[0].next_hop "2001:db8:9::1": is outside`:            newIPv6Router(&holdfastv1.Route{Destination: "::/0", NextHop: "2001:db8:9::1"}),
 		`routes[0].next_hop "2001:db8:1::1": is an address of`:      newIPv6Router(&holdfastv1.Route{Destination: "::/0", NextHop: "2001:db8:1::1"}),
-		`gateway.ips "2001:db8:100::5": needs an IPv4 address`:      newGatewayRouter("public", []string{"2001:db8:100::5"}, "hv"),
+		`gateway.ips[0] "2001:db8:9::6": is outside`:                newGatewayRouter("public", []string{"2001:db8:9::6"}, "hv"),
 		`gateway.ips[0] "2001:db8:9::5": is outside`:                newGatewayRouter("public", []string{"2001:db8:9::5", gatewayIPs[0]}, "hv"),
 		`ip "2001:db8:100::9": IPv6 is not supported in this field`: newFloatingIP("floating", "public", "2001:db8:100::9", "", ""),
 	} {

@@ -192,7 +192,7 @@ func (t *transaction) refreshNetworkReferrers(current *operation) *Error {
 			return err
 		}
 	}
-	if err := t.refreshFormerlyTrusted(network, old); err != nil {
+	if err := t.refreshTrust(network, old); err != nil {
 		return err
 	}
 	if err := t.refreshGatewayMTUs(network, old); err != nil {
@@ -212,10 +212,10 @@ func (t *transaction) checkNetworkAddresses(current *operation) *Error {
 	if !isPut {
 		return nil
 	}
-	if err := t.checkNextHopOwners(network); err != nil || !t.isEnforcing {
+	old, _ := current.Old.(*Network)
+	if err := cmp.Or(t.checkNextHopOwners(network), t.checkNetworkRoutedCIDRs(network, old, current.source.GetNetwork())); err != nil || !t.isEnforcing {
 		return err
 	}
-	old, _ := current.Old.(*Network)
 	return t.markViolation(cmp.Or(t.checkCIDRs(network, old), t.checkRouteBytes(network, old), t.checkDNSServers(network, old), t.checkNarrowedPairs(network, old), t.checkFormerTenant(network, old)))
 }
 

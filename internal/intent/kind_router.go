@@ -33,7 +33,7 @@ var routerKind = descriptor{
 	findRetainedKeys: func(old, replacement Resource) retainedKeys {
 		return retainedKeys{addresses: slices.Equal(old.(*Router).Interfaces, replacement.(*Router).Interfaces)}
 	},
-	hooks: hooks{phaseBeforePuts: (*transaction).retainGatewaySlots, phaseEndState: (*transaction).checkRouterTargets},
+	hooks: hooks{phaseBeforePuts: (*transaction).retainGatewaySlots, phaseEndState: (*transaction).checkRouterEndState},
 }
 
 // Router is the resolved form of a router.
@@ -50,6 +50,15 @@ type Router struct {
 	Gateway *Gateway
 	// NetworkTenants has a copy of the Tenant of each interface's network. It is nil if all are the router's.
 	NetworkTenants []uint32
+	// DetachedCIDRs has the CIDRs of its networks that overlap another, and in which it has no interface.
+	DetachedCIDRs []entry.DetachedCIDR
+}
+
+func (t *transaction) checkRouterEndState(current *operation) *Error {
+	if router, isPut := current.New.(*Router); isPut {
+		return cmp.Or(t.checkRouterTargets(router, current), t.checkRoutedCIDRs(router))
+	}
+	return nil
 }
 
 func scanRouterTargets(resource Resource, yield func(Kind, uint32) bool) {
@@ -88,11 +97,15 @@ func (r *Router) visitFields(v fieldVisitor) {
 	}
 	v.visitRoutes(&r.ConnectedRoutes, true)
 	v.visitRoutes(&r.StaticRoutes, false)
-	if hasExtension(v, &r.IPv6, r.IPv6 != nil || r.Gateway != nil || r.NetworkTenants != nil) {
+	hasTail := r.NetworkTenants != nil || r.DetachedCIDRs != nil
+	if hasExtension(v, &r.IPv6, r.IPv6 != nil || r.Gateway != nil || hasTail) {
 		r.visitIPv6(v)
 	}
-	if hasExtension(v, &r.Gateway, r.Gateway != nil || r.NetworkTenants != nil) && visitPresence(v, &r.Gateway) {
+	if hasExtension(v, &r.Gateway, r.Gateway != nil || hasTail) && visitPresence(v, &r.Gateway) {
 		r.Gateway.visitFields(v)
+	}
+	if hasExtension(v, &r.DetachedCIDRs, hasTail) {
+		v.visitDetachedCIDRs(&r.DetachedCIDRs)
 	}
 	if hasExtension(v, &r.NetworkTenants, r.NetworkTenants != nil) {
 		if v.isDecoding() {
@@ -193,7 +206,7 @@ func (r *Router) copyTargetValues(references []reference) {
 }
 
 func (r *Router) countEntries() int {
-	return len(r.NetworkTenants) + 5*len(r.Interfaces) + 2*len(r.ConnectedRoutes) + len(r.StaticRoutes) + r.GetIPv6().countEntries() + r.Gateway.countEntries()
+	return detachedCIDREntryCount*len(r.DetachedCIDRs) + len(r.NetworkTenants) + 5*len(r.Interfaces) + 2*len(r.ConnectedRoutes) + len(r.StaticRoutes) + r.GetIPv6().countEntries() + r.Gateway.countEntries()
 }
 
 func (r *Router) changesDependencies(other Resource) bool {
@@ -204,6 +217,9 @@ func (r *Router) changesDependencies(other Resource) bool {
 func (r *Router) listIndexKeys(keys *keyList, _ Resource, retained retainedKeys) {
 	if r.Gateway != nil {
 		r.Gateway.listIndexKeys(keys, r.ID, retained)
+	}
+	for cidr := range r.scanRoutedCIDRs {
+		keys.add(tableRoutedCIDRs, newRoutedCIDRKey(r.Gateway.Network, cidr, r.ID))
 	}
 	if retained.addresses {
 		return
@@ -221,7 +237,7 @@ func (r *Router) addToIndexes(t *transaction, current *operation) *Error {
 	}
 	// Before FeatureVersion5, addInterfaces rejects the first retained interface of another tenant before it writes a key.
 	if old, _ := current.Old.(*Router); current.retained.addresses && (r.Tenant == old.Tenant || t.GetFeatureVersion() >= FeatureVersion5) {
-		r.ConnectedRoutes = old.ConnectedRoutes
+		r.ConnectedRoutes, r.DetachedCIDRs = old.ConnectedRoutes, old.DetachedCIDRs
 		if r.IPv6 != nil {
 			r.IPv6.ConnectedRoutes = append(r.IPv6.ConnectedRoutes, old.GetIPv6().ConnectedRoutes...)
 		}
@@ -243,7 +259,7 @@ func (r *Router) addToIndexes(t *transaction, current *operation) *Error {
 	if err := t.resolveIPv6Routes(r, external); err != nil {
 		return err
 	}
-	if err := t.chargeWork(len(r.ConnectedRoutes) + len(r.GetIPv6().ConnectedRoutes)); err != nil || !t.isEnforcing {
+	if err := t.chargeWork(len(r.ConnectedRoutes) + len(r.GetIPv6().ConnectedRoutes) + len(r.DetachedCIDRs)); err != nil || !t.isEnforcing {
 		return err
 	}
 	return t.markViolation(checkRouterAddresses(r, current, t.GetFeatureVersion()))
@@ -256,7 +272,7 @@ func (r *Router) resolveRoute(index int, external *Network) *Error {
 		route.Network = connected.Network
 		return nil
 	}
-	if external != nil {
+	if external != nil && !r.Gateway.IsIPv6Only {
 		if cidr, found := external.findCIDR(route.NextHop); found {
 			route.Network = external.Number
 			return checkHostIP(path, route.NextHop, cidr)
@@ -280,7 +296,7 @@ func (r *Router) findConnectedRoute(ip entry.IP) (route entry.Route, found bool)
 }
 
 func (t *transaction) addInterfaces(router *Router, current *operation) *Error {
-	router.ConnectedRoutes = make([]entry.Route, 0, len(router.Interfaces))
+	router.ConnectedRoutes, router.DetachedCIDRs = make([]entry.Route, 0, len(router.Interfaces)), nil
 	// connected is needed only with both families.
 	var connected map[networkFamily]bool
 	if router.IPv6 != nil {
@@ -291,6 +307,10 @@ func (t *transaction) addInterfaces(router *Router, current *operation) *Error {
 			return err
 		}
 	}
+	if err := cmp.Or(t.sortConnectedRoutes(router), t.sortIPv6Routes(router)); err == nil || t.GetFeatureVersion() < FeatureVersion5 {
+		return err
+	}
+	router.detachOverlappingCIDRs()
 	return cmp.Or(t.sortConnectedRoutes(router), t.sortIPv6Routes(router))
 }
 
@@ -343,7 +363,11 @@ func (t *transaction) sortConnectedRoutes(router *Router) *Error {
 }
 
 func (t *transaction) newOverlapError(router *Router, network uint32, cidr fmt.Stringer, otherNetwork uint32, otherCIDR fmt.Stringer) *Error {
-	index := slices.IndexFunc(router.Interfaces, func(attachment Interface) bool { return attachment.Network == network })
-	return newConflict(newElementField("interfaces", index, "network").String(), t.GetID(KindNetwork, network),
-		"its cidr %s overlaps %s of network %q", cidr, otherCIDR, t.GetID(KindNetwork, otherNetwork))
+	return newConflict(router.getNetworkField(network), t.GetID(KindNetwork, network), "its cidr %s overlaps %s of network %q", cidr, otherCIDR, t.GetID(KindNetwork, otherNetwork))
+}
+
+// getNetworkField returns the path of the first field of r.Interfaces that names network.
+func (r *Router) getNetworkField(network uint32) string {
+	index := slices.IndexFunc(r.Interfaces, func(attachment Interface) bool { return attachment.Network == network })
+	return newElementField("interfaces", index, "network").String()
 }

@@ -119,6 +119,38 @@ func (m model) isUsedByOwner(network, ip string) bool {
 	})
 }
 
+func overlapsAny(cidr string, others ...string) bool {
+	return slices.ContainsFunc(others, func(other string) bool { return netip.MustParsePrefix(cidr).Overlaps(netip.MustParsePrefix(other)) })
+}
+
+// listConnectedCIDRs omits a CIDR without an interface that overlaps another.
+func (m model) listConnectedCIDRs(router *holdfastv1.Router) (connected []string) {
+	var cidrs, networks, families []string
+	for _, attachment := range router.Interfaces {
+		if family := fmt.Sprint(attachment.Network, strings.Contains(attachment.Ip, ":")); !slices.Contains(families, family) {
+			families = append(families, family)
+			for _, cidr := range selectFamily(m["network/"+attachment.Network].GetNetwork().GetCidrs(), attachment.Ip) {
+				cidrs, networks = append(cidrs, cidr), append(networks, attachment.Network)
+			}
+		}
+	}
+	for i, cidr := range cidrs {
+		if !overlapsAny(cidr, slices.Concat(cidrs[:i], cidrs[i+1:])...) || slices.ContainsFunc(router.Interfaces, func(attachment *holdfastv1.RouterInterface) bool {
+			return attachment.Network == networks[i] && netip.MustParsePrefix(cidr).Contains(netip.MustParseAddr(attachment.Ip))
+		}) {
+			connected = append(connected, cidr)
+		}
+	}
+	return connected
+}
+
+// listRoutedCIDRs returns those that leave through the gateway of router untranslated.
+func (m model) listRoutedCIDRs(router *holdfastv1.Router) []string {
+	return slices.DeleteFunc(m.listConnectedCIDRs(router), func(cidr string) bool {
+		return len(selectFamily(router.Gateway.GetIps(), cidr)) == 0 || !strings.Contains(cidr, ":") && !router.Gateway.SnatDisabled
+	})
+}
+
 // isValid assumes that each resource passes the stateless checks.
 func (m model) isValid() bool {
 	valid, claims := true, map[[2]string]bool{}
@@ -175,7 +207,7 @@ func (m model) isValid() bool {
 				check(m.mayNameGroup(tenant, group))
 			}
 		case *holdfastv1.Resource_Router:
-			var cidrs, networks, families []string
+			var networks []string
 			for _, attachment := range kind.Router.Interfaces {
 				claim(attachment.Network, attachment.Ip)
 				check(!m.isProvider(attachment.Network))
@@ -185,16 +217,23 @@ func (m model) isValid() bool {
 					claim(attachment.Network, "router")
 					networks = append(networks, attachment.Network)
 				}
-				if family := fmt.Sprint(attachment.Network, strings.Contains(attachment.Ip, ":")); !slices.Contains(families, family) {
-					families, cidrs = append(families, family), append(cidrs, selectFamily(getCIDRs(attachment.Network), attachment.Ip)...)
-				}
 			}
+			cidrs := m.listConnectedCIDRs(kind.Router)
 			for i, cidr := range cidrs {
 				for _, other := range cidrs[:i] {
-					check(!netip.MustParsePrefix(cidr).Overlaps(netip.MustParsePrefix(other)))
+					check(!overlapsAny(cidr, other))
 				}
 			}
 			gateway := kind.Router.Gateway
+			for _, cidr := range m.listRoutedCIDRs(kind.Router) {
+				isTrusted := m.isTrusted(tenant, gateway.Network)
+				check(isTrusted || !overlapsAny(cidr, getCIDRs(gateway.Network)...))
+				for _, resource := range m {
+					if other := resource.GetRouter(); other.GetGateway().GetNetwork() == gateway.Network && other.Tenant != tenant {
+						check(isTrusted || !overlapsAny(cidr, m.listRoutedCIDRs(other)...))
+					}
+				}
+			}
 			for _, ip := range gateway.GetIps() {
 				claim(gateway.Network, ip)
 				check(m.isProvider(gateway.Network) && containsAddress(getCIDRs(gateway.Network), ip) && !isNextHop(gateway.Network, ip))

@@ -28,15 +28,19 @@ func (t *transaction) refreshReferrers(target Resource, kind Kind, changedField,
 		if _, refreshed := t.lastIndexes[resourceName{kind, id}]; refreshed {
 			continue
 		}
-		switch err := t.refreshResource(kind, id); {
-		case err == nil:
-		case err.Field == BudgetWork:
-			return err
-		default:
-			return newError(err.Code, changedField, value, "conflicts with %s %q: %v", kind, id, err)
+		if err := t.refreshResource(kind, id); err != nil {
+			return attributeToTarget(err, changedField, value, resourceName{kind, id})
 		}
 	}
 	return nil
+}
+
+// attributeToTarget reports err, an error of referrer, for changedField and value of the resource that it refers to.
+func attributeToTarget(err *Error, changedField, value string, referrer resourceName) *Error {
+	if err.Field == BudgetWork {
+		return err
+	}
+	return newError(err.Code, changedField, value, "conflicts with %s %q: %v", referrer.kind, referrer.id, err)
 }
 
 // refreshResource keeps the resource's version, because its API form does not change.

@@ -15,9 +15,13 @@ import (
 type Gateway struct {
 	Network uint32
 	// NetworkTenant is a copy of that network's Tenant.
-	NetworkTenant  uint32
+	NetworkTenant uint32
+	// IP names the gateway's MAC and its election. With IsIPv6Only it follows from the router's number, and carries no traffic.
 	IP             entry.IP
+	IsIPv6Only     bool
 	IsSNATDisabled bool
+	// IsTrusted says that the network trusts the router's tenant.
+	IsTrusted bool
 	// ipv6 has at most one address.
 	ipv6 IPv6List[entry.IPv6]
 	// Candidates is in the order of priority.
@@ -42,6 +46,9 @@ func getGateway(form Resource) *Gateway {
 }
 
 func (c Change) hasGateway() bool { return getGateway(c.Old) != nil || getGateway(c.New) != nil }
+
+// RoutesIPv4 reports whether g, which may be nil, passes IPv4 without translation.
+func (g *Gateway) RoutesIPv4() bool { return g != nil && g.IsSNATDisabled && !g.IsIPv6Only }
 
 // ListCandidates returns nil if g is nil.
 func (g *Gateway) ListCandidates() []Binding {
@@ -79,7 +86,9 @@ func (g *Gateway) visitFields(v fieldVisitor) {
 	visitVarint(v, &g.NetworkTenant)
 	v.visitIP(&g.IP)
 	g.ipv6.visitFields(v, v.visitIPv6)
+	v.visitBool(&g.IsIPv6Only)
 	v.visitBool(&g.IsSNATDisabled)
+	v.visitBool(&g.IsTrusted)
 	for i := range visitLength(v, &g.Candidates) {
 		g.Candidates[i].visitFields(v)
 	}
@@ -115,9 +124,8 @@ func (p *parser) parseGateway(source *holdfastv1.Gateway) *Gateway {
 	}
 	if len(source.Ips) == 0 {
 		p.rejectValue(field{name: "gateway.ips"}, "", "is required")
-	} else if gateway.IP == 0 {
-		p.rejectValue(field{name: "gateway.ips"}, source.Ips[0], "needs an IPv4 address as well, which names the gateway's MAC and elects its holder")
 	}
+	gateway.IsIPv6Only = gateway.IP == 0
 	gateway.Candidates = make([]Binding, p.checkCount("gateway.hypervisors", len(source.Hypervisors), MaxGatewayHypervisors))
 	for i := range gateway.Candidates {
 		path := newElementField("gateway.hypervisors", i, "")
@@ -137,7 +145,11 @@ func (g *Gateway) export(s *Snapshot) *holdfastv1.Gateway {
 	if g == nil {
 		return nil
 	}
-	exported := &holdfastv1.Gateway{Network: s.GetID(KindNetwork, g.Network), Ips: mergeFamilies([]string{g.IP.String()}, &g.ipv6, entry.IPv6.String), SnatDisabled: g.IsSNATDisabled}
+	var ips []string
+	if !g.IsIPv6Only {
+		ips = []string{g.IP.String()}
+	}
+	exported := &holdfastv1.Gateway{Network: s.GetID(KindNetwork, g.Network), Ips: mergeFamilies(ips, &g.ipv6, entry.IPv6.String), SnatDisabled: g.IsSNATDisabled}
 	for _, candidate := range g.Candidates {
 		exported.Hypervisors = append(exported.Hypervisors, s.GetID(KindHypervisor, candidate.Hypervisor))
 	}
@@ -165,7 +177,9 @@ func (g *Gateway) copyTargetValues(references []reference) {
 func (g *Gateway) listIndexKeys(keys *keyList, routerID string, retained retainedKeys) {
 	keys.add(tableNetworkGateways, newNameKey(g.Network, routerID))
 	keys.add(tableMACs, newMACKey(g.Network, entry.GetFloatingMAC(g.IP)))
-	keys.add(tableIPs, newPairKey(g.Network, uint32(g.IP)))
+	if !g.IsIPv6Only {
+		keys.add(tableIPs, newPairKey(g.Network, uint32(g.IP)))
+	}
 	for _, ip := range g.ipv6.Items {
 		keys.add(tableIPs, newAddressKey(g.Network, ip.Addr()))
 	}
@@ -179,7 +193,7 @@ func (g *Gateway) listIndexKeys(keys *keyList, routerID string, retained retaine
 
 // hasEqualTranslation reports whether the connections of old, which may be nil, are valid for g.
 func (g *Gateway) hasEqualTranslation(old *Gateway) bool {
-	return old != nil && old.Network == g.Network && old.IP == g.IP && old.IsSNATDisabled == g.IsSNATDisabled
+	return old != nil && old.Network == g.Network && (old.IP == g.IP || old.IsIPv6Only && g.IsIPv6Only) && old.IsSNATDisabled == g.IsSNATDisabled
 }
 
 // retainGatewaySlots is retainSlots for a router. A gateway with another address or tenant gets new slots, and so empty zones.
@@ -207,10 +221,7 @@ func (t *transaction) addGateway(router *Router, current *operation) (*Network, 
 	if network.Provider == nil {
 		return nil, newConflict("gateway.network", network.ID, "is not a provider network")
 	}
-	if err := t.claimPublicIP(newElementField("gateway.ips", gateway.ipv6.getIPv4Position(0), ""), network, gateway.IP, router); err != nil {
-		return nil, err
-	}
-	if err := t.claimGatewayIPv6(gateway, network); err != nil {
+	if err := t.claimGatewayIPs(router, network); err != nil {
 		return nil, err
 	}
 	t.putKey(tableNetworkGateways, newNameKey(network.Number, router.ID), nil)
@@ -220,7 +231,8 @@ func (t *transaction) addGateway(router *Router, current *operation) (*Network, 
 		}
 		t.putKey(tableHypervisorGateways, newNameKey(gateway.Candidates[i].Hypervisor, router.ID), nil)
 	}
-	gateway.NetworkTenant = network.Tenant
+	gateway.NetworkTenant, gateway.IsTrusted = network.Tenant, t.isTrusted(network, router.Tenant)
+	t.putRoutedCIDRs(router)
 	gateway.recordHistory(getGateway(current.Old), t.version)
 	gateway.selectMTUs(network.GetLinkMTU(), current.references[:len(router.Interfaces)])
 	return network, nil

@@ -6,7 +6,10 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// A gateway with an IPv6 address routes the IPv6 of its router's networks, without translation. Its MAC follows from its IPv4 address, so it needs both.
+// A gateway with an IPv6 address routes the IPv6 of its router's networks, without translation.
+
+// electionRange, in the reserved 240.0.0.0/4, has the Gateway.IP of a gateway without an IPv4 address.
+const electionRange entry.IP = 253 << 24
 
 // gatewayIPv6EntryCount is the number of its further entries: one of the router, and a local one.
 const gatewayIPv6EntryCount = 2
@@ -27,10 +30,17 @@ func (p *parser) parseGatewayIPv6(index int, text string, gateway *Gateway) {
 	}
 }
 
-func (t *transaction) claimGatewayIPv6(gateway *Gateway, network *Network) *Error {
-	ip := gateway.GetIPv6()
-	if ip.IsZero() {
-		return nil
+// claimGatewayIPs also sets the IP of a gateway with IsIPv6Only.
+func (t *transaction) claimGatewayIPs(router *Router, network *Network) (err *Error) {
+	gateway, ip := router.Gateway, router.Gateway.GetIPv6()
+	if gateway.IsIPv6Only {
+		gateway.IP = electionRange | entry.IP(router.Number)
+		err = t.claimMAC(newElementField("gateway.ips", 0, ""), ip.String, network, entry.MACLocation{MAC: entry.GetFloatingMAC(gateway.IP)}, router)
+	} else {
+		err = t.claimPublicIP(newElementField("gateway.ips", gateway.ipv6.getIPv4Position(0), ""), network, gateway.IP, router)
+	}
+	if err != nil || ip.IsZero() {
+		return err
 	}
 	path := newElementField("gateway.ips", int(gateway.ipv6.positions[0]), "")
 	return cmp.Or(t.claimIPv6(path, network, ip, entry.GetFloatingMAC(gateway.IP)), network.checkNextHop(path, ip.Addr()))

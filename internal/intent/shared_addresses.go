@@ -1,9 +1,11 @@
 package intent
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 )
@@ -165,14 +167,12 @@ func (t *transaction) checkDNSServers(network, old *Network) *Error {
 		serverNetwork := network.Number
 		if router := t.findRouter(network.Number); router != nil {
 			serverNetwork = router.findConnectedNetwork(server.address)
-			if server.address.Is6() && network.findPrefix(server.address).IsValid() {
-				serverNetwork = network.Number // The router may have no IPv6 address there.
-			}
 			if err := t.chargeWork(len(router.ConnectedRoutes) + len(router.GetIPv6().ConnectedRoutes)); err != nil {
 				return err
 			}
 		}
-		if id := t.findForeignPort(serverNetwork, server.address); id != "" {
+		// The router may not connect the network's own CIDR.
+		if id := cmp.Or(t.findForeignPort(network.Number, server.address), t.findForeignPort(serverNetwork, server.address)); id != "" {
 			return newConflict(server.path.String(), server.address, foreignAddressInUse, id)
 		}
 	}
@@ -208,7 +208,7 @@ func (t *transaction) checkFormerTenant(network, old *Network) *Error {
 	}
 	changedField, value := "tenant", t.GetTenantName(network.Tenant)
 	if old.Tenant == network.Tenant {
-		changedField, value = "trusted_tenants", ""
+		changedField, value = "trusted_tenants", strings.Join(network.TrustedTenants, ", ")
 	}
 	for id := range t.ScanReferrers(KindNetwork, network.Number, KindPort) {
 		if port := t.FindResource(KindPort, id).(*Port); t.isTrusted(old, port.Tenant) && !t.isTrusted(network, port.Tenant) {
@@ -220,10 +220,9 @@ func (t *transaction) checkFormerTenant(network, old *Network) *Error {
 	return nil
 }
 
-// checkRouterTargets is the phaseEndState hook of a router.
-func (t *transaction) checkRouterTargets(current *operation) *Error {
-	router, isPut := current.New.(*Router)
-	if !isPut || !t.isGuarding || !slices.ContainsFunc(current.references[:len(router.Interfaces)], func(network reference) bool { return network.target.(*Network).IsShared }) {
+// checkRouterTargets checks current, the put of router.
+func (t *transaction) checkRouterTargets(router *Router, current *operation) *Error {
+	if !t.isGuarding || !slices.ContainsFunc(current.references[:len(router.Interfaces)], func(network reference) bool { return network.target.(*Network).IsShared }) {
 		return nil
 	}
 	hadNetwork, hadNextHop := map[networkFamily]bool{}, map[routeTarget]bool{}

@@ -3,6 +3,7 @@ package intent
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -46,15 +47,16 @@ func (n *Network) withdrawsTrust(old *Network) bool {
 		slices.ContainsFunc(old.TrustedTenants, func(name string) bool { return !slices.Contains(n.TrustedTenants, name) })
 }
 
-// refreshFormerlyTrusted validates the ports and the router of network. Either form may be nil.
-func (t *transaction) refreshFormerlyTrusted(network, old *Network) *Error {
-	if network == nil || old == nil || !network.withdrawsTrust(old) {
+// refreshTrust rewrites the routers of network, and validates the ports that it no longer trusts. Either form may be nil.
+func (t *transaction) refreshTrust(network, old *Network) *Error {
+	if network == nil || old == nil || slices.Equal(network.TrustedTenants, old.TrustedTenants) {
 		return nil
 	}
-	if err := t.refreshReferrers(network, KindRouter, "trusted_tenants", ""); err != nil {
+	value := strings.Join(network.TrustedTenants, ", ")
+	if err := t.refreshReferrers(network, KindRouter, "trusted_tenants", value); err != nil || !network.withdrawsTrust(old) {
 		return err
 	}
-	return t.refreshReferrers(network, KindPort, "trusted_tenants", "")
+	return t.refreshReferrers(network, KindPort, "trusted_tenants", value)
 }
 
 // assignNetworkTenants sets the NetworkTenants of router. It leaves a missing network to addInterface.

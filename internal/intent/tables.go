@@ -53,8 +53,9 @@ const (
 	// These are empty before FeatureVersion5.
 	tableNetworkGateways    tableID = 30 // (network, router ID) -> nothing
 	tableHypervisorGateways tableID = 31 // (hypervisor, router ID) -> nothing
+	tableRoutedCIDRs        tableID = 32 // (provider network, address, prefix length, router ID) -> tenant
 
-	storedTableLimit tableID = 32
+	storedTableLimit tableID = 33
 
 	// tableUsage is derived from the resources, and is not part of a checkpoint.
 	tableUsage = storedTableLimit // tenant -> Usage

@@ -300,7 +300,7 @@ func (m *viewMeter) addRouter(router, other *Router, side side) {
 	for _, attachment := range addedInterfaces {
 		m.addEntries(entry.PartitionNetwork, attachment.Network, side, 1)
 	}
-	m.addEntries(entry.PartitionRouter, router.Number, side, 2*len(addedInterfaces)+
+	m.addEntries(entry.PartitionRouter, router.Number, side, 2*len(addedInterfaces)+len(subtractItems(router.DetachedCIDRs, other.DetachedCIDRs))+
 		2*len(subtractItems(router.ConnectedRoutes, other.ConnectedRoutes))+len(subtractItems(router.StaticRoutes, other.StaticRoutes)))
 }
 
@@ -502,7 +502,7 @@ func (m *viewMeter) measureRouter(number uint32) (views [2]hypervisorSet, size i
 	router := m.getRouter(m.GetID(KindRouter, number))
 	if router != nil {
 		// Each interface also is a neighbor of its network, which is in the same views.
-		views[after], size = m.getRouterViews(router, after), len(router.NetworkTenants)+3*len(router.Interfaces)+2*len(router.ConnectedRoutes)+len(router.StaticRoutes)+router.GetIPv6().countEntries()+router.Gateway.countRouterEntries()
+		views[after], size = m.getRouterViews(router, after), len(router.DetachedCIDRs)+len(router.NetworkTenants)+3*len(router.Interfaces)+2*len(router.ConnectedRoutes)+len(router.StaticRoutes)+router.GetIPv6().countEntries()+router.Gateway.countRouterEntries()
 	}
 	if old, isChanged := m.oldRoutersByNumber[number]; isChanged {
 		router = old

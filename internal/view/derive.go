@@ -199,6 +199,9 @@ func (c *derivation) addRouter(router *intent.Router) {
 	if !c.hasIsolation() {
 		return
 	}
+	for _, cidr := range router.DetachedCIDRs {
+		c.addEntry(partition, cidr.Encode())
+	}
 	for index, tenant := range router.NetworkTenants {
 		c.addEntry(partition, entry.DomainTenant{Network: router.Interfaces[index].Network, Tenant: tenant}.Encode())
 	}

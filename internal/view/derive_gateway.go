@@ -8,7 +8,9 @@ import (
 // addGateway gives each candidate the routing domain and the provider network's services, but no rules.
 func (c *derivation) addGateway(router *intent.Router) {
 	gateway, partition := router.Gateway, entry.NewPartitionID(entry.PartitionRouter, router.Number)
-	c.addEntry(partition, entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())
+	if !gateway.IsIPv6Only {
+		c.addEntry(partition, entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())
+	}
 	if !gateway.GetIPv6().IsZero() {
 		c.addIPv6Gateway(partition, router)
 	}
@@ -20,7 +22,7 @@ func (c *derivation) addGateway(router *intent.Router) {
 		local := entry.NewPartitionID(entry.PartitionLocalPorts, candidate.Hypervisor)
 		c.addEntry(local, entry.LocalGateway{
 			Slot: candidate.Slot, Router: router.Number, Network: gateway.Network, IP: gateway.IP,
-			IsSNATDisabled: gateway.IsSNATDisabled, IsSoleCandidate: len(gateway.Candidates) == 1,
+			IsSNATDisabled: gateway.RoutesIPv4(), IsSoleCandidate: len(gateway.Candidates) == 1, IsTrusted: gateway.IsTrusted,
 		}.Encode())
 		c.addEntry(local, entry.GatewayZone{Slot: candidate.Slot, Tenant: router.Tenant, Generation: gateway.Generation}.Encode())
 		c.addEntry(local, router.GetGatewayAddress().Encode())

@@ -46,7 +46,7 @@ func (c *derivation) addIPv6Gateway(partition entry.PartitionID, router *intent.
 	gateway := router.Gateway
 	c.addEntry(partition, entry.IPv6Gateway{Network: gateway.Network, IP: gateway.IP}.Encode())
 	for _, candidate := range gateway.Candidates {
-		local := entry.LocalGateway{Slot: candidate.Slot, Router: router.Number, Network: gateway.Network, IP: gateway.IP, IsSoleCandidate: len(gateway.Candidates) == 1}
+		local := entry.LocalGateway{Slot: candidate.Slot, Router: router.Number, Network: gateway.Network, IP: gateway.IP, IsSoleCandidate: len(gateway.Candidates) == 1, IsTrusted: gateway.IsTrusted}
 		c.addEntry(entry.NewPartitionID(entry.PartitionLocalPorts, candidate.Hypervisor), entry.IPv6LocalGateway{LocalGateway: local, IPv6: gateway.GetIPv6(), TunnelIP: candidate.TunnelIP}.Encode())
 	}
 }

@@ -173,6 +173,9 @@ func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersi
 			emit(entry.DomainNetwork{Network: attachment.Network}.Encode())
 		}
 	}
+	for _, cidr := range router.DetachedCIDRs {
+		emit(cidr.Encode())
+	}
 	for index, tenant := range router.NetworkTenants {
 		emit(entry.DomainTenant{Network: router.Interfaces[index].Network, Tenant: tenant}.Encode())
 	}
@@ -197,12 +200,14 @@ func emitGatewayEntries(router *intent.Router, id entry.PartitionID, emit func(e
 	if id.Kind() == entry.PartitionLocalPorts {
 		emit(entry.LocalGateway{
 			Slot: gateway.GetSlot(id.Number()), Router: router.Number, Network: gateway.Network, IP: gateway.IP,
-			IsSNATDisabled: gateway.IsSNATDisabled, IsSoleCandidate: len(gateway.Candidates) == 1,
+			IsSNATDisabled: gateway.IsSNATDisabled && !gateway.IsIPv6Only, IsSoleCandidate: len(gateway.Candidates) == 1, IsTrusted: gateway.IsTrusted,
 		}.Encode())
 		emit(router.GetGatewayAddress().Encode())
 		return
 	}
-	emit(entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())
+	if !gateway.IsIPv6Only {
+		emit(entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())
+	}
 	emit(entry.GatewayCandidate{TunnelIP: gateway.Candidates[0].TunnelIP}.Encode())
 }
 

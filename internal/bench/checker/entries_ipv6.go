@@ -84,7 +84,7 @@ func emitIPv6Gateway(router *intent.Router, id entry.PartitionID, emit func(entr
 	}
 	for _, candidate := range gateway.Candidates {
 		if id == entry.NewPartitionID(entry.PartitionLocalPorts, candidate.Hypervisor) {
-			local := entry.LocalGateway{Slot: candidate.Slot, Router: router.Number, Network: gateway.Network, IP: gateway.IP, IsSoleCandidate: len(gateway.Candidates) == 1}
+			local := entry.LocalGateway{Slot: candidate.Slot, Router: router.Number, Network: gateway.Network, IP: gateway.IP, IsSoleCandidate: len(gateway.Candidates) == 1, IsTrusted: gateway.IsTrusted}
 			emit(entry.IPv6LocalGateway{LocalGateway: local, IPv6: gateway.GetIPv6(), TunnelIP: candidate.TunnelIP}.Encode())
 		}
 	}

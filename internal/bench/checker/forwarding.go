@@ -2,7 +2,6 @@ package checker
 
 import (
 	"cmp"
-	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -83,6 +82,7 @@ func (t *tracer) traceHypervisor(hypervisor string) {
 		case sameTenant && peerCount < peersPerHypervisor && (sender != target || peerCount == 0):
 			peerCount++
 			t.traceMetadata(sender)
+			t.traceGateway(t.expected, sender, outsideIPv4)
 			t.tracePair(sender, target)
 		case !sameTenant && crossTenantCount < crossTenantPortsPerHypervisor:
 			crossTenantCount++
@@ -158,9 +158,7 @@ func (t *tracer) tracePair(sender, target *holdfastv1.Port) {
 
 // traceConnection checks the first packet of a connection and, if that arrives, the reply.
 func (t *tracer) traceConnection(sender *holdfastv1.Port, packet trace.Packet) {
-	for _, table := range t.switches {
-		table.ClearConnections()
-	}
+	t.clearConnections()
 	if floatingIP := t.expected.findFloatingIP(sender, packet); floatingIP != 0 {
 		if result, _ := t.sendPacket(sender, packet); result.Packet.SourceIP != floatingIP {
 			t.violations.addf(KindWrongForwarding, "%v from port %q became %v (%v), expected the source %v", packet, sender.Id, result.Packet, result, floatingIP)
@@ -201,23 +199,7 @@ func (t *tracer) compareReceiver(sender *holdfastv1.Port, packet trace.Packet, e
 
 // sendPacket returns the packet's last result, and the ID of the port that received it or "".
 func (t *tracer) sendPacket(sender *holdfastv1.Port, packet trace.Packet) (result trace.Result, receiver string) {
-	port, found := t.snapshot.FindResource(intent.KindPort, sender.Id).(*intent.Port)
-	if !found { // The replay rejected its transaction, and has reported that.
-		return result, ""
-	}
-	t.tracedCount++
-	hypervisor := sender.Hypervisor
-	path, err := trace.FollowPacket(t.getSwitch(hypervisor), uint32(port.Slot), packet, func(tunnelIP entry.IP) (*trace.Switch, error) {
-		hypervisor = t.snapshot.GetHypervisorIDByTunnelIP(tunnelIP)
-		if hypervisor == "" {
-			return nil, fmt.Errorf("no hypervisor has tunnel IP %v", tunnelIP)
-		}
-		return t.getSwitch(hypervisor), nil
-	})
-	if err != nil {
-		t.violations.addf(KindWrongForwarding, "%v from port %q: %v", packet, sender.Id, err)
-	}
-	result = path.GetLast()
+	result, hypervisor := t.sendThroughTunnels(sender, packet)
 	if result.Verdict == trace.External {
 		// The physical network switches the frame to the other hypervisor that has its destination MAC, and floods an ARP request.
 		target := findPort(t.expected.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
@@ -233,6 +215,35 @@ func (t *tracer) sendPacket(sender *holdfastv1.Port, packet trace.Packet) (resul
 	}
 	t.deliveredCount++
 	return result, cmp.Or(t.findLocalPort(hypervisor, result.Port), "an unused slot")
+}
+
+// sendThroughTunnels returns the packet's last result before any physical network, and the hypervisor of that.
+func (t *tracer) sendThroughTunnels(sender *holdfastv1.Port, packet trace.Packet) (result trace.Result, hypervisor string) {
+	port, found := t.snapshot.FindResource(intent.KindPort, sender.Id).(*intent.Port)
+	if !found { // The replay rejected its transaction, and has reported that.
+		return result, ""
+	}
+	t.tracedCount++
+	return t.followTunnels(sender.Hypervisor, t.getSwitch(sender.Hypervisor).Receive(uint32(port.Slot), packet))
+}
+
+// followTunnels continues a packet that has left hypervisor with result. Only one for a gateway takes two tunnels.
+func (t *tracer) followTunnels(hypervisor string, result trace.Result) (last trace.Result, lastHypervisor string) {
+	for tunnelCount := 0; tunnelCount < 2 && result.Verdict == trace.Tunneled; tunnelCount++ {
+		next := t.snapshot.GetHypervisorIDByTunnelIP(result.TunnelIP)
+		if next == "" {
+			t.violations.addf(KindWrongForwarding, "%v from %s: no hypervisor has tunnel IP %v", result.Packet, hypervisor, result.TunnelIP)
+			break
+		}
+		hypervisor, result = next, t.getSwitch(next).ReceiveFromTunnel(result.Tunnel, result.Packet)
+	}
+	return result, hypervisor
+}
+
+func (t *tracer) clearConnections() {
+	for _, table := range t.switches {
+		table.ClearConnections()
+	}
 }
 
 // findLocalPort returns the ID of the port with an OpenFlow port number, or "".

@@ -6,12 +6,10 @@ import (
 	"slices"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
-	"github.com/nalora-cloud/holdfast/internal/entry"
-	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/trace"
 )
 
-// This file traces the first packets of IPv6 connections between ports outside provider networks. Its receivers are a reachability.ipv6.
+// This file traces the first packets of IPv6 connections between ports. Its receivers are a reachability.ipv6.
 
 // traceIPv6 sends from the ports of hypervisor to those of both hypervisors, whose tables are already compiled.
 func (t *tracer) traceIPv6(hypervisor, peerHypervisor string) {
@@ -24,7 +22,10 @@ func (t *tracer) traceIPv6(hypervisor, peerHypervisor string) {
 		if peers := slices.DeleteFunc(slices.Clone(targets), func(port *holdfastv1.Port) bool { return port == sender || r.getTenant(port) != r.getTenant(sender) }); len(peers) > 0 && t.random.IntN(4) > 0 {
 			target = selectElement(t.random, peers)
 		}
-		if len(sender.Ips) > 0 && len(target.Ips) > 0 && sender != target && r.networks[sender.Network].GetProvider() == nil {
+		if len(sender.Ips) > 0 {
+			t.traceGateway(r, sender, outsideIPv6)
+		}
+		if len(sender.Ips) > 0 && len(target.Ips) > 0 && sender != target {
 			t.traceIPv6Pair(sender, target)
 		}
 	}
@@ -33,25 +34,20 @@ func (t *tracer) traceIPv6(hypervisor, peerHypervisor string) {
 // traceIPv6Pair addresses target directly and through the router, and with a forged source address.
 func (t *tracer) traceIPv6Pair(sender, target *holdfastv1.Port) {
 	r := t.expected.ipv6
-	source, destination := entry.NewIPv6(parseAddress(selectElement(t.random, sender.Ips))), entry.NewIPv6(parseAddress(selectElement(t.random, target.Ips)))
+	source, destination := parseAddress(selectElement(t.random, sender.Ips)), parseAddress(selectElement(t.random, target.Ips))
 	for _, tuple := range listServices(slices.Concat(r.listRules(target), r.listRules(sender))) {
-		if tuple.Protocol == flow.ProtocolICMP {
-			tuple.Protocol = flow.ProtocolICMPv6
-		}
-		tuple.SourceIPv6, tuple.DestinationIPv6 = source, destination
+		tuple = setAddresses(tuple, source, destination)
 		forged := tuple
 		forged.SourceIPv6.Low ^= 1
 		for _, packet := range []trace.Packet{
-			trace.NewIPPacket(parseMAC(sender.Mac), parseMAC(target.Mac), tuple), trace.NewIPPacket(parseMAC(sender.Mac), parseMAC(target.Mac), forged),
+			trace.NewIPPacket(parseMAC(sender.Mac), r.networkMACs[target.Id], tuple), trace.NewIPPacket(parseMAC(sender.Mac), r.networkMACs[target.Id], forged),
 			trace.NewIPPacket(parseMAC(sender.Mac), r.findGatewayMAC(sender.Network), tuple),
 		} {
 			expected, isDecided := r.findIPv6Receiver(sender, packet)
 			if !isDecided {
 				continue
 			}
-			for _, table := range t.switches {
-				table.ClearConnections()
-			}
+			t.clearConnections()
 			if result, receiver := t.sendPacket(sender, packet); receiver != expected.GetId() {
 				t.violations.addf(KindWrongForwarding, "%v from port %q reached %s (%v), expected %s",
 					packet, sender.Id, cmp.Or(receiver, "no port"), result, cmp.Or(expected.GetId(), "no port"))
@@ -83,11 +79,15 @@ func (r *reachability) findIPv6Receiver(sender *holdfastv1.Port, packet trace.Pa
 	}) {
 		return nil, true
 	}
-	if gateway := r.findGatewayMAC(sender.Network); gateway != 0 && packet.DestinationMAC == gateway {
+	gateway := r.findGatewayMAC(sender.Network)
+	if r.leavesDetachedCIDR(sender.Network, source, destination, packet.DestinationMAC == gateway) {
+		return nil, true
+	}
+	if gateway != 0 && packet.DestinationMAC == gateway {
 		network, nextHop := r.routeIPv6(r.routers[sender.Network], destination)
 		receiver = findPort(r.portsByNetwork[network], func(port *holdfastv1.Port) bool { return hasAddress(port, nextHop) })
 	} else {
-		receiver = findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool { return parseMAC(port.Mac) == packet.DestinationMAC })
+		receiver = findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool { return r.networkMACs[port.Id] == packet.DestinationMAC })
 	}
 	// A trusted tenant's port may be unrestricted because of a pair for IPv4.
 	if receiver == sender || receiver != nil && r.isRestricted(receiver) && !hasAddress(receiver, destination) && len(r.networks[receiver.Network].TrustedTenants) > 0 {
@@ -108,7 +108,7 @@ func (r *reachability) findIPv6Receiver(sender *holdfastv1.Port, packet trace.Pa
 func (r *reachability) findConnectedNetwork(router *holdfastv1.Router, address netip.Addr) (network string, prefixLength int) {
 	for _, attachment := range router.GetInterfaces() {
 		for _, cidr := range r.networks[attachment.Network].GetCidrs() {
-			if prefix := parsePrefix(cidr); prefix.Contains(address) {
+			if prefix := parsePrefix(cidr); prefix.Contains(address) && !r.isDetached(attachment.Network, prefix) {
 				return attachment.Network, prefix.Bits()
 			}
 		}
@@ -131,8 +131,7 @@ func (r *reachability) routeIPv6(router *holdfastv1.Router, destination netip.Ad
 
 // findIPv6Tenant returns the tenant that has address in the routing domain of port, or "".
 func (r *reachability) findIPv6Tenant(port *holdfastv1.Port, address netip.Addr) string {
-	network, _ := r.findConnectedNetwork(r.routers[port.Network], address)
-	network = cmp.Or(network, port.Network)
+	network := r.findOwnerNetwork(port, address)
 	owner := findPort(r.portsByNetwork[network], func(other *holdfastv1.Port) bool { return hasAddress(other, address) })
 	switch holder := findPort(r.portsByNetwork[network], func(other *holdfastv1.Port) bool { return hasSinglePair(other, address) && !hasAddress(other, address) }); {
 	case slices.ContainsFunc(r.routers[network].GetInterfaces(), func(attachment *holdfastv1.RouterInterface) bool { return parseAddress(attachment.Ip) == address }):

@@ -33,6 +33,8 @@ type reachability struct {
 	gateways          []*holdfastv1.Gateway
 	// ipv6 has the IPv6 elements of the resources, and the other fields have those of IPv4.
 	ipv6 *reachability
+	// networkMACs, only in ipv6, has the results of getNetworkMAC by port ID, which depend on IPv4.
+	networkMACs map[string]entry.MAC
 }
 
 // buildReachability folds the acknowledged operations into the final intent.
@@ -57,6 +59,11 @@ func (c *checker) buildReachability() *reachability {
 			!slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool { return isIPv6(pair.Cidr) })
 	})
 	r.ipv6 = newReachability(resources, featureVersion, true)
+	for _, resource := range resources {
+		if port := resource.GetPort(); port != nil {
+			r.ipv6.networkMACs[port.Id] = r.getNetworkMAC(port)
+		}
+	}
 	return r
 }
 
@@ -64,7 +71,7 @@ func newReachability(resources map[resourceKey]*holdfastv1.Resource, featureVers
 	r := &reachability{
 		map[string]*holdfastv1.Network{}, map[string]*holdfastv1.Router{}, map[string][]*holdfastv1.SecurityRule{},
 		map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{}, map[string][]*holdfastv1.Port{},
-		map[string][]*holdfastv1.FloatingIP{}, featureVersion, map[string][]*holdfastv1.Port{}, map[string]*holdfastv1.SecurityGroup{}, nil, nil,
+		map[string][]*holdfastv1.FloatingIP{}, featureVersion, map[string][]*holdfastv1.Port{}, map[string]*holdfastv1.SecurityGroup{}, nil, nil, map[string]entry.MAC{},
 	}
 	var ports []*holdfastv1.Port
 	for _, resource := range resources {
@@ -158,8 +165,12 @@ func (r *reachability) forwardPacket(sender *holdfastv1.Port, packet trace.Packe
 	if !maySend(sender, packet) {
 		return nil
 	}
+	gateway := r.findGatewayMAC(sender.Network)
+	if r.leavesDetachedCIDR(sender.Network, packet.SourceIP.Addr(), packet.DestinationIP.Addr(), packet.DestinationMAC == gateway) {
+		return nil
+	}
 	var receiver *holdfastv1.Port
-	if gateway := r.findGatewayMAC(sender.Network); gateway != 0 && packet.DestinationMAC == gateway {
+	if gateway != 0 && packet.DestinationMAC == gateway {
 		network, nextHop, _ := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
 		receiver = findPort(r.portsByNetwork[network], func(port *holdfastv1.Port) bool { return hasIP(port, nextHop) })
 	} else {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -54,7 +55,7 @@ func (r *reachability) findFloatingIP(sender *holdfastv1.Port, packet trace.Pack
 			continue
 		}
 		_, _, prefixLength := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
-		if prefixLength <= 0 && maySend(sender, packet) && r.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple, r.hasVersion4Flows()) {
+		if prefixLength <= 0 && !r.findDetachedCIDR(sender.Network, packet.SourceIP.Addr()).IsValid() && maySend(sender, packet) && r.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple, r.hasVersion4Flows()) {
 			return parseIP(floating.Ip)
 		}
 	}
@@ -110,13 +111,13 @@ func (r *reachability) isProviderMember(port, member *holdfastv1.Port, ip entry.
 
 // getNetworkMAC returns the MAC to which others send the packets for port.
 func (r *reachability) getNetworkMAC(port *holdfastv1.Port) entry.MAC {
-	switch {
-	case !r.isRestricted(port) || r.networks[port.Network].GetProvider() == nil:
+	if !r.isRestricted(port) || r.networks[port.Network].GetProvider() == nil {
 		return parseMAC(port.Mac)
-	case len(port.Ips) == 0:
-		return entry.ComputeAlias(port.Id, nil)
 	}
-	return 0x0e49<<32 | entry.MAC(parseIP(port.Ips[0]))
+	if index := slices.IndexFunc(port.Ips, func(ip string) bool { return !isIPv6(ip) }); index >= 0 {
+		return 0x0e49<<32 | entry.MAC(parseIP(port.Ips[index]))
+	}
+	return entry.ComputeAlias(port.Id, nil)
 }
 
 // isOfMembersTenant reports whether ip, in the routing domain of port, belongs to the tenant of member, a port of group that has ip too.
@@ -158,11 +159,11 @@ func (r *reachability) isPhysicalPeer(sender, receiver *holdfastv1.Port, ip entr
 
 // findOwner returns the port that has ip in the routing domain of port, or nil.
 func (r *reachability) findOwner(port *holdfastv1.Port, ip entry.IP) *holdfastv1.Port {
-	network := port.Network
-	for _, attachment := range r.routers[port.Network].GetInterfaces() {
-		if slices.ContainsFunc(r.networks[attachment.Network].GetCidrs(), func(cidr string) bool { return parsePrefix(cidr).Contains(ip.Addr()) }) {
-			network = attachment.Network
-		}
-	}
-	return findPort(r.portsByNetwork[network], func(other *holdfastv1.Port) bool { return hasIP(other, ip) })
+	return findPort(r.portsByNetwork[r.findOwnerNetwork(port, ip.Addr())], func(other *holdfastv1.Port) bool { return hasIP(other, ip) })
+}
+
+// findOwnerNetwork returns the network in which the rules of port look address up.
+func (r *reachability) findOwnerNetwork(port *holdfastv1.Port, address netip.Addr) string {
+	network, _ := r.findConnectedNetwork(r.routers[port.Network], address)
+	return cmp.Or(network, port.Network)
 }

@@ -87,9 +87,14 @@ func (g *Generator) addRouterIPv6(router *holdfastv1.Router) {
 	}
 	connected := map[string]bool{}
 	if gateway := router.Gateway; gateway != nil {
-		gateway.Ips = selectIPv4(gateway.Ips)
-		if ip := gateway.Ips[0]; g.hasIPv6For(gateway.Network, ip) && v6.drawChance(80) {
+		if ips := selectIPv4(gateway.Ips); len(ips) > 0 {
+			gateway.Ips = ips
+		}
+		if ip := gateway.Ips[0]; !isIPv6(ip) && g.hasIPv6For(gateway.Network, ip) && v6.drawChance(80) {
 			gateway.Ips, connected[convertToIPv6(ip+"/24")] = insertElement(v6, gateway.Ips, convertToIPv6(ip)), true
+			if len(router.Routes) == 0 && v6.drawChance(30) {
+				gateway.Ips = []string{convertToIPv6(ip)}
+			}
 		}
 	}
 	for index, attachment := range slices.Clone(router.Interfaces) {
@@ -156,11 +161,13 @@ func NewIPv6Request() *holdfastv1.ApplyRequest {
 	hypervisor := ListHypervisors()[0]
 	return NewRequest(
 		Put(&holdfastv1.Hypervisor{Id: hypervisor, TunnelIp: "198.18.0.1"}),
-		Put(&holdfastv1.Network{Id: "six", Tenant: "six", Cidrs: []string{"2001:db8:600::/64"}, Subnets: []*holdfastv1.Subnet{
+		Put(&holdfastv1.Network{Id: "six", Tenant: "six", Cidrs: []string{"2001:db8:600::/64", "2001:db8:602::/63"}, Subnets: []*holdfastv1.Subnet{
 			{Cidr: "2001:db8:600::/64", Ipv6AddressMode: "slaac", Dhcp: &holdfastv1.DHCP{DnsServers: []string{"2001:db8:53::1"}}},
 		}}),
 		Put(&holdfastv1.Network{Id: "six-public", Tenant: "host", Cidrs: []string{"2001:db8:601::/64", "198.18.6.0/24"}, Shared: true, Provider: &holdfastv1.Provider{PhysicalNetwork: "six"}}),
-		Put(&holdfastv1.Router{Id: "six", Tenant: "six", Interfaces: []*holdfastv1.RouterInterface{{Network: "six", Ip: "2001:db8:600::1", Mac: "02:00:00:00:06:01"}},
+		Put(&holdfastv1.Network{Id: "six-overlap", Tenant: "six", Cidrs: []string{"2001:db8:602::/64"}}),
+		Put(&holdfastv1.Router{Id: "six", Tenant: "six", Interfaces: []*holdfastv1.RouterInterface{
+			{Network: "six", Ip: "2001:db8:600::1", Mac: "02:00:00:00:06:01"}, {Network: "six-overlap", Ip: "2001:db8:602::1", Mac: "02:00:00:00:06:01"}},
 			Gateway: &holdfastv1.Gateway{Network: "six-public", Ips: []string{"198.18.6.1", "2001:db8:601::1"}, Hypervisors: []string{hypervisor}}}),
 		Put(&holdfastv1.SecurityGroup{Id: "six", Tenant: "six"}),
 		Put(&holdfastv1.SecurityRule{Id: "six", SecurityGroup: "six", Direction: "ingress", IpVersion: 6, RemoteGroup: "six"}),

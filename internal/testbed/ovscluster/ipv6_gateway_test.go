@@ -2,7 +2,9 @@ package ovscluster
 
 import (
 	"net"
+	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,13 +61,39 @@ func testIPv6Gateway(t *testing.T) {
 		ovstest.WaitUntil(t, "the member's own packet has arrived", func() bool { return received.countProtocol(254) == 1 })
 		require.Zero(t, received.countProtocol(253))
 	})
+	t.Run("a source outside the router's networks", func(t *testing.T) {
+		local.port.AllowedAddressPairs = []*holdfastv1.AddressPair{{Cidr: "::/0"}, {Cidr: "0.0.0.0/0"}}
+		s.router.Gateway.SnatDisabled = true
+		s.applyIntent(t, intenttest.Put(local.port), intenttest.Put(s.router), intenttest.Put(&holdfastv1.SecurityRule{Id: "egress", SecurityGroup: "open6", Direction: "egress"}))
+		upstream.MustRun(t, "ip route add 10.0.0.0/16 via %s", gatewayIP)
+		sources := []netip.Addr{netip.MustParseAddr("2001:db8:9::1"), netip.MustParseAddr("10.0.9.1")}
+		destinations := []*machine{remote, s.outside.at(remoteAddress.String())}
+		for _, source := range sources {
+			local.MustRun(t, "ip address add %s dev lo", source)
+		}
+		public := newPublicIPv6Network("")
+		for _, public.Tenant = range []string{"red", "operator"} {
+			direct.port.Tenant = "red"
+			s.applyIntent(t, intenttest.Put(public), intenttest.Put(direct.port))
+			isTrusted, timeout := public.Tenant == "red", map[string]time.Duration{"red": deliveryTimeout, "operator": silenceDuration}[public.Tenant]
+			for index, own := range []netip.Addr{local.ip, netip.MustParseAddr(local.port.Ips[0])} {
+				require.True(t, local.canSendDatagram(t, own, destinations[index], deliveryTimeout))
+				require.Equal(t, isTrusted, local.canSendDatagram(t, sources[index], destinations[index], timeout), "from %s", sources[index])
+			}
+		}
+		upstream.waitForPing(t, gateway)
+		s.outside.waitForPing(t, gateway.at(gatewayIP.String()))
+		for _, source := range sources {
+			local.MustRun(t, "ip address delete %s dev lo", source)
+		}
+	})
 	t.Run("smaller MTUs", func(t *testing.T) {
 		network := newDualStackNetwork(1, nil)
 		network.Mtu = 1300
 		s.applyIntent(t, intenttest.Put(network))
 		require.Regexp(t, `From 2001:db8:100::5 .* Packet too big: mtu=1300`, upstream.runPing("-M do -s 1300", local.ip))
 		public := newPublicIPv6Network("")
-		public.Mtu = 1350
+		public.Mtu, public.Tenant = 1350, "operator"
 		s.applyIntent(t, intenttest.Put(public))
 		require.Regexp(t, `From 2001:db8:100::5 .* Packet too big: mtu=1350`, distant.runPing("-M do -s 1340", remote.ip))
 		distant.waitForPing(t, remote)
@@ -74,8 +102,20 @@ func testIPv6Gateway(t *testing.T) {
 		behind := direct.at("2001:db8:77::1")
 		direct.port.AllowedAddressPairs, s.router.Routes = []*holdfastv1.AddressPair{{Cidr: "2001:db8:77::/64"}}, []*holdfastv1.Route{{Destination: "2001:db8:77::/64", NextHop: direct.ip.String()}}
 		direct.MustRun(t, "ip address add %s/128 dev lo", behind.ip)
-		s.applyIntent(t, intenttest.Put(direct.port), intenttest.Put(s.router))
+		s.applyIntent(t, intenttest.Put(newPublicIPv6Network("")), intenttest.Put(direct.port), intenttest.Put(s.router))
 		distant.requireConnection(t, behind, 80)
+	})
+	t.Run("without an IPv4 address", func(t *testing.T) {
+		ips := s.router.Gateway.Ips
+		s.router.Gateway.Ips = ips[1:]
+		for _, hostIndexes := range [][]int{{0, 1}, {1, 0}} {
+			s.moveGateway(t, hostIndexes...)
+			distant.requireConnection(t, remote, 80)
+			upstream.requireConnection(t, distant, 80)
+		}
+		s.requireCommand(t, exitCheckFailed, "no route matches", "trace %s %s", local.port.Id, remoteAddress)
+		s.router.Gateway.Ips = ips
+		s.moveGateway(t, 0, 1)
 	})
 	t.Run("a move, and an agent that is down", func(t *testing.T) {
 		opener, acceptor := distant.openPair(t, remote, 5001)

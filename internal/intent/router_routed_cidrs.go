@@ -1,0 +1,124 @@
+package intent
+
+import (
+	"bytes"
+	"iter"
+	"net/netip"
+	"slices"
+	"strings"
+
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// The routed CIDRs of a router are those that its gateway does not translate. They are addresses of the provider network's
+// physical side, so each has one tenant there, and none is the provider's own, unless that network trusts the tenants involved.
+
+// scanRoutedCIDRs iterates over the routed CIDRs of r, each with the number of its network.
+func (r *Router) scanRoutedCIDRs(yield func(netip.Prefix, uint32) bool) {
+	for i := 0; r.Gateway.RoutesIPv4() && i < len(r.ConnectedRoutes); i++ {
+		if !yield(r.ConnectedRoutes[i].Destination.Prefix(), r.ConnectedRoutes[i].Network) {
+			return
+		}
+	}
+	for _, route := range r.GetIPv6().ConnectedRoutes {
+		if r.Gateway.GetIPv6().IsZero() || !yield(route.Destination.Prefix(), route.Network) {
+			return
+		}
+	}
+}
+
+// newRoutedCIDRKey returns a key of tableRoutedCIDRs. With an empty routerID it precedes all keys of cidr.
+func newRoutedCIDRKey(network uint32, cidr netip.Prefix, routerID string) []byte {
+	return append(append(newAddressKey(network, cidr.Addr()), byte(cidr.Bits())), routerID...)
+}
+
+func (t *transaction) putRoutedCIDRs(router *Router) {
+	for cidr := range router.scanRoutedCIDRs {
+		t.putKey(tableRoutedCIDRs, newRoutedCIDRKey(router.Gateway.Network, cidr, router.ID), newScopeKey(router.Tenant))
+	}
+}
+
+// routedCIDR is an item of tableRoutedCIDRs.
+type routedCIDR struct {
+	cidr     netip.Prefix
+	routerID string
+	tenant   uint32
+}
+
+// scanOverlappingCIDRs iterates over the routed CIDRs of the gateways in network that contain cidr, and then over those in it.
+func (s *Snapshot) scanOverlappingCIDRs(network uint32, cidr netip.Prefix) iter.Seq[routedCIDR] {
+	return func(yield func(routedCIDR) bool) {
+		for length := range cidr.Bits() + 1 {
+			outer := netip.PrefixFrom(cidr.Addr(), length).Masked()
+			first := newRoutedCIDRKey(network, outer, "")
+			for key, value := range s.tables[tableRoutedCIDRs].Ascend(first) {
+				if !bytes.HasPrefix(key, first[:scopeLength]) {
+					break
+				}
+				address, _ := netip.AddrFromSlice(key[scopeLength : len(first)-1])
+				found := netip.PrefixFrom(address, int(key[len(first)-1]))
+				if found != outer && (outer != cidr || !cidr.Contains(address)) {
+					break
+				}
+				if d := (decoder{remaining: value}); !yield(routedCIDR{found, string(key[len(first):]), d.readFixed()}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// checkRoutedCIDRs needs the end state.
+func (t *transaction) checkRoutedCIDRs(router *Router) *Error {
+	if router.Gateway == nil {
+		return nil
+	}
+	const lookupsPerWork = 8
+	provider := t.FindNetwork(router.Gateway.Network)
+	providerCIDRs, isTrusted := mergeFamilies(convertItems(provider.CIDRs, entry.Prefix.Prefix), &provider.GetIPv6().CIDRs, entry.IPv6Prefix.Prefix), router.Gateway.IsTrusted
+	if slices.Contains(provider.TrustedTenants, AnyTenant) {
+		return nil
+	}
+	for cidr, network := range router.scanRoutedCIDRs {
+		newOverlapError := func(format string, arguments ...any) *Error {
+			return newConflict(router.getNetworkField(network), t.GetID(KindNetwork, network), "the gateway would route its cidr %s without translation, but that overlaps "+format, append([]any{cidr}, arguments...)...)
+		}
+		if index := slices.IndexFunc(providerCIDRs, cidr.Overlaps); index >= 0 && !isTrusted {
+			return newOverlapError("%s of the provider network %q", providerCIDRs[index], provider.ID)
+		}
+		work := cidr.Bits() / lookupsPerWork
+		for other := range t.scanOverlappingCIDRs(provider.Number, cidr) {
+			if work++; other.tenant != router.Tenant && (!isTrusted || !t.isTrusted(provider, other.tenant)) {
+				return newOverlapError("%s, which router %q of another tenant routes to network %q", other.cidr, other.routerID, provider.ID)
+			}
+		}
+		if err := t.chargeWork(work); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNetworkRoutedCIDRs checks the routers that the put of network has refreshed. old may be nil.
+func (t *transaction) checkNetworkRoutedCIDRs(network, old *Network, source *holdfastv1.Network) *Error {
+	var changedField, value string
+	switch {
+	case old == nil || t.GetFeatureVersion() < FeatureVersion5:
+		return nil
+	case !network.hasEqualCIDRs(old):
+		changedField, value = "cidrs", strings.Join(source.Cidrs, ", ")
+	case network.Tenant != old.Tenant:
+		changedField, value = "tenant", source.Tenant
+	case network.withdrawsTrust(old):
+		changedField, value = "trusted_tenants", strings.Join(source.TrustedTenants, ", ")
+	default:
+		return nil
+	}
+	for _, router := range listReferrers[*Router](t.Snapshot, KindRouter, t.ScanReferrers(KindNetwork, network.Number, KindRouter)) {
+		if err := t.checkRoutedCIDRs(router); err != nil {
+			return attributeToTarget(err, changedField, value, resourceName{KindRouter, router.ID})
+		}
+	}
+	return nil
+}
