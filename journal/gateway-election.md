@@ -12,7 +12,17 @@ A gateway's next hypervisor must take over within 1 s without a controller, and 
 | Heartbeats between the agents | Not built. An agent's restart would look like its host's failure. |
 | **The agent sends a probe, and the peer's switch returns it** | Chosen. It takes one flow, and one packet for each peer in 100 ms, however many gateways they share. |
 
-The holder is a learned flow, so a failover changes no compiled flow. A guest's hypervisor sends no probes: the new holder tells it. The price is that it follows no failover while its own agent is down.
+The holder is a learned flow, so a failover changes no compiled flow. A guest's hypervisor sends no probes: the new holder tells it. At first it therefore followed no failover while its own agent was down.
+
+| Option for a switch without an agent | Result |
+|---|---|
+| Every claim is a packet that a `learn` action handles | Not built. A message has 66 claims, so a failover of 2,000 gateways would take 66 times as many packets and upcalls on every hypervisor. |
+| One packet says "use me instead of the dead holder" | Not built. The routers of one holder can have different successors. |
+| **Such a packet only for a hypervisor whose agent has not answered** | Chosen. It costs one question for each hypervisor and round of claims, and that switch follows one tick later. |
+
+A switch that holds the gateway ignores the packet, because it cannot compare terms. `learn` encodes its flow's action otherwise than the agent does, so the agent accepts both forms.
+
+A wait used to end when the switches had the flows, up to a second before the handover, so an operator who then stopped the former holder lost its connections. The agent's health now names the gateways that are not settled for the generation that it has written.
 
 ## ARP and connections
 

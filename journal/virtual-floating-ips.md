@@ -14,6 +14,7 @@ Octavia and keepalived put a floating IP on an unbound port that only reserves a
 - The hypervisors of all those ports need the bridge mapping.
 - A wider pair does not count: it would give each port with 0.0.0.0/0 the flows of every floating IP in its network.
 - While the former holder's agent is down, its switch still answers ARP for the floating IP.
+- Before the raise to feature version 5 it carries nothing, so waits and `verify` report it.
 - `trace` says unknown, because no controller knows the holder.
 - The differential test does not cover it, because none of its guests announces an address.
 

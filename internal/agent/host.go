@@ -41,7 +41,8 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 			}
 			requirements.Providers[record.Partition.Number()] = record.Provider()
 		case entry.KindGatewayZone:
-			requirements.Gateways = append(requirements.Gateways, vswitch.LocalPort{Slot: record.GatewayZone().Slot, Tenant: record.GatewayZone().Tenant})
+			zone := record.GatewayZone()
+			requirements.Gateways = append(requirements.Gateways, vswitch.LocalPort{Slot: zone.Slot, Tenant: zone.Tenant, Generation: zone.Generation})
 		case entry.KindPortNetwork:
 			tenants[record.PortNetwork().Slot] = record.PortNetwork().Tenant
 		case entry.KindPortSecurity:
@@ -122,11 +123,11 @@ func encodeSlots(slots []uint16) []byte {
 
 // convertHealth returns nil if there is nothing to report.
 func convertHealth(health *vswitch.Health) *protocol.Health {
-	if health == nil || len(health.Problems)+len(health.UnusableSlots) == 0 {
+	if health == nil || len(health.Problems)+len(health.UnusableSlots)+len(health.UnsettledGateways) == 0 {
 		return nil
 	}
 	converted := &protocol.Health{
-		UnusableSlots: encodeSlots(health.UnusableSlots), LimitedSlots: encodeSlots(health.LimitedSlots),
+		UnusableSlots: encodeSlots(health.UnusableSlots), LimitedSlots: encodeSlots(health.LimitedSlots), UnsettledGateways: encodeSlots(health.UnsettledGateways),
 		UnreachablePeerCount: uint32(len(health.UnreachablePeers)), UnmappedNetworks: health.UnmappedNetworks,
 	}
 	for _, peer := range health.UnreachablePeers[:min(len(health.UnreachablePeers), maxReportedPeers)] {

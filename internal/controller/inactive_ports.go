@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"sync"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -8,10 +9,34 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
-// isPending reports whether the switch of hypervisor is still getting the view of a port that the wait concerns.
+// isPending reports whether the switch of hypervisor is still getting the view of a port that the wait concerns, or electing the holder of such a gateway.
 func (w waitHealth) isPending(hypervisor string) bool {
-	slots := w.switches[hypervisor].GetInactiveSlots()
-	return len(slots) > 0 && w.isAwaited(hypervisor, slots)
+	slots, gateways := w.switches[hypervisor].GetInactiveSlots(), w.switches[hypervisor].GetUnsettledGateways()
+	return len(slots) > 0 && w.isAwaited(hypervisor, slots) || len(gateways) > 0 && w.isGatewayAwaited(hypervisor, gateways)
+}
+
+// newUnsettledGatewayTest returns waitHealth.isGatewayAwaited for request, which concerns the routers that it names or that its version has put.
+func (c *controller) newUnsettledGatewayTest(request *holdfastv1.WaitForVersionRequest) func(hypervisor string, unsettledSlots []byte) bool {
+	listNamed := sync.OnceValue(func() map[string]bool {
+		isNamed := map[string]bool{}
+		for _, reference := range request.Resources {
+			if kind, _ := intent.ParseKind(reference.Kind); kind == intent.KindRouter { // findHolders has reported the error.
+				isNamed[reference.Id] = true
+			}
+		}
+		return isNamed
+	})
+	return func(hypervisor string, unsettledSlots []byte) bool {
+		if len(request.Resources) > 0 && len(listNamed()) == 0 {
+			return false
+		}
+		snapshot, release := c.machine.ShareSnapshot()
+		defer release()
+		host := snapshot.FindResource(intent.KindHypervisor, hypervisor)
+		return host != nil && slices.ContainsFunc(snapshot.ListLocalGateways(host.GetMetadata().Number), func(router *intent.Router) bool {
+			return (listNamed()[router.ID] || router.Version == request.Version) && portstatus.HasSlot(unsettledSlots, router.Gateway.GetSlot(host.GetMetadata().Number))
+		})
+	}
 }
 
 // newInactivePortTest returns waitHealth.isAwaited for request. A wait with resources concerns

@@ -67,7 +67,7 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 		return nil, err
 	}
 	lagging, duplicates := s.findAffectedHypervisors(snapshot, request, holders), map[string]bool{}
-	health := waitHealth{snapshot.CountResources(intent.KindHypervisor) > 1, map[string]*protocol.Health{}, s.newInactivePortTest(request)}
+	health := waitHealth{snapshot.CountResources(intent.KindHypervisor) > 1, map[string]*protocol.Health{}, s.newInactivePortTest(request), s.newUnsettledGatewayTest(request)}
 	unexplained, requiredVersion := s.findUnexplainedSwitches(snapshot, request.Resources, lagging, newResources)
 	apiserver.ReleaseEarly(ctx)
 	skipped := slices.Concat(removeInMaintenance(lagging, snapshot.GetSettings()), removeInMaintenance(unexplained, snapshot.GetSettings()))
@@ -97,6 +97,7 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 		DuplicateHypervisors: slices.Sorted(maps.Keys(duplicates)), Problems: health.listProblems(), SkippedHypervisors: skipped,
 	}
 	s.addDownPorts(response, request, health, lagging)
+	s.addFloatingIPProblems(response, request.Resources)
 	return connect.NewResponse(response), nil
 }
 

@@ -41,6 +41,8 @@ type waitHealth struct {
 	switches    map[string]*protocol.Health
 	// isAwaited reports whether the call concerns a port in one of the inactive slots of hypervisor.
 	isAwaited func(hypervisor string, inactiveSlots []byte) bool
+	// isGatewayAwaited does the same for its unsettled gateways.
+	isGatewayAwaited func(hypervisor string, unsettledSlots []byte) bool
 }
 
 // record replaces what is known about hypervisors by conditions.

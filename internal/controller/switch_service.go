@@ -97,9 +97,14 @@ func (s switchService) Verify(ctx context.Context, call *connect.Request[holdfas
 			}
 		}
 	}
+	intentProblems := map[string][]*holdfastv1.SwitchProblem{}
+	for _, problem := range s.listFloatingIPProblems(nil) {
+		intentProblems[problem.Hypervisor] = append(intentProblems[problem.Hypervisor], problem)
+	}
 	// An agent compares its table with its own input, so that input must be current too.
 	for _, reply := range s.peers.QuerySwitches(ctx, protocol.Query_KIND_VERIFY, snapshot.GetVersion(), hypervisors) {
 		difference := exportDifference(reply)
+		difference.Problems = append(difference.Problems, intentProblems[reply.Hypervisor]...)
 		if reply.Error == "" && reply.HoldReason != "" {
 			difference.Error = "the agent holds its table: " + reply.HoldReason
 		}

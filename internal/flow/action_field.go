@@ -45,6 +45,10 @@ func (a SetField) appendWire(buffer []byte) []byte {
 	if !a.Field.isSubfield() {
 		return SetWideField{a.Field, Bits{Low: a.Value}}.appendWire(buffer)
 	}
+	return a.appendLoad(buffer)
+}
+
+func (a SetField) appendLoad(buffer []byte) []byte {
 	buffer = wire.AppendUint16(codeLoad.appendHeader(buffer), encodeBitRange(fields[a.Field].offset, a.Field.Width()))
 	return wire.AppendUint64(a.Field.appendNXMHeader(buffer), a.Value)
 }

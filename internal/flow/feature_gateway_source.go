@@ -6,9 +6,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// TableGatewaySource gets the result of the lookup of an outbound packet's source.
-const TableGatewaySource Table = 90
-
 // holderSourceChecked, in registerHolder, marks an outbound packet whose source is the router's.
 const holderSourceChecked = 5
 

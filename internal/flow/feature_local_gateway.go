@@ -13,6 +13,8 @@ const (
 	ARPGatewayMessage = 24
 	// ARPGatewayProbe is answered by the switch with an ARPGatewayMessage, also while its agent is down.
 	ARPGatewayProbe = 25
+	// ARPGatewayClaim tells a switch without an agent that its sender holds the gateway of the router whose number is the sender IP. It has no registered meaning.
+	ARPGatewayClaim = 26
 )
 
 // GetGatewayHostMAC returns the source of the frames with which the hypervisor with tunnelIP claims no address on a physical network.
@@ -62,6 +64,13 @@ var localGatewayFeature = feature{
 			Push{FieldTunnelSource}, Move{FieldTunnelDestination, FieldTunnelSource}, Pop{FieldTunnelDestination}, SetField{FieldARPOperation, ARPGatewayMessage}, Output{PortIngress},
 		}},
 		newAgentRule(meterGatewayMessage),
+
+		{TableLocalSwitch, priorityService + 1, []Match{matchARP, matchTunnel, matchExact(FieldARPOperation, ARPGatewayClaim)},
+			[]Action{Move{FieldARPSenderIP, RegisterRouter}, Resubmit{TableGatewayHolder}, Resubmit{TableGatewayClaim}}},
+		// The view has no such gateway, or only this hypervisor's agent can compare the terms.
+		{TableGatewayClaim, priorityNormal, []Match{matchExact(registerHolder, 0)}, nil},
+		{TableGatewayClaim, priorityNormal, []Match{matchLocalHolder}, nil},
+		{TableGatewayClaim, priorityDefault, nil, []Action{LearnHolder{}}},
 	},
 	successors: map[shape][]shape{shapeTunnelOutput: {shapeTunnelOutput, shapeGatewayRouting}},
 	// Unless stated otherwise, a scope is the router, and an address is the network above the IP.

@@ -65,6 +65,8 @@ const (
 	TableGatewayZone     Table = 49
 	TableGatewayInbound  Table = 58
 	TableGatewayRouting  Table = 59
+	TableGatewaySource   Table = 90
+	TableGatewayClaim    Table = 92
 )
 
 type tableDescription struct{ name, dropReason string }
@@ -125,6 +127,7 @@ var tableDescriptions = map[Table]tableDescription{
 	TableGatewayZone:     {"gateway: conntrack zone", "conntrack returned the packet from another zone"},
 	TableGatewayInbound:  {"gateway: inbound", "the hypervisor does not hold the gateway or the virtual IP, or the packet is not for its IP"},
 	TableGatewayRouting:  {"gateway: routing", "the packet is no reply to a connection through the gateway, or its source is in a CIDR of the router"},
+	TableGatewayClaim:    {"gateway: claim", "the hypervisor holds the gateway itself, or does not know it"},
 	TableGatewaySource:   {"gateway: source", "the source is outside the router's CIDRs, and the provider network does not trust its tenant"},
 
 	TableDetachedCIDR: {"detached CIDR", "the source is in a CIDR that overlaps another network of the router, and so reaches only that CIDR"},

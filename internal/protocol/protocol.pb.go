@@ -2187,8 +2187,10 @@ type Health struct {
 	UnmappedNetworks []uint32 `protobuf:"varint,6,rep,packed,name=unmapped_networks,json=unmappedNetworks,proto3" json:"unmapped_networks,omitempty"`
 	// Feature version 5. The local ports that forward nothing until the last slice of their view is written, in the form of unusable_slots.
 	InactiveSlots []byte `protobuf:"bytes,7,opt,name=inactive_slots,json=inactiveSlots,proto3" json:"inactive_slots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Feature version 5. The local gateways that are not yet with the first of their hypervisors that can hold them, in the same form.
+	UnsettledGateways []byte `protobuf:"bytes,8,opt,name=unsettled_gateways,json=unsettledGateways,proto3" json:"unsettled_gateways,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
@@ -2266,6 +2268,13 @@ func (x *Health) GetUnmappedNetworks() []uint32 {
 func (x *Health) GetInactiveSlots() []byte {
 	if x != nil {
 		return x.InactiveSlots
+	}
+	return nil
+}
+
+func (x *Health) GetUnsettledGateways() []byte {
+	if x != nil {
+		return x.UnsettledGateways
 	}
 	return nil
 }
@@ -2540,7 +2549,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06health\x18\v \x01(\v2\x1c.holdfast.protocol.v1.HealthR\x06health\x12#\n" +
 	"\rsetup_changes\x18\f \x03(\tR\fsetupChanges\x12-\n" +
 	"\x12unknown_interfaces\x18\r \x03(\tR\x11unknownInterfaces\x121\n" +
-	"\x15has_feature_version_4\x18\x0e \x01(\bR\x12hasFeatureVersion4\"\xc6\x02\n" +
+	"\x15has_feature_version_4\x18\x0e \x01(\bR\x12hasFeatureVersion4\"\xf5\x02\n" +
 	"\x06Health\x129\n" +
 	"\bproblems\x18\x01 \x03(\v2\x1d.holdfast.protocol.v1.ProblemR\bproblems\x12%\n" +
 	"\x0eunusable_slots\x18\x02 \x01(\fR\runusableSlots\x12#\n" +
@@ -2548,7 +2557,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x11unreachable_peers\x18\x04 \x03(\aR\x10unreachablePeers\x124\n" +
 	"\x16unreachable_peer_count\x18\x05 \x01(\rR\x14unreachablePeerCount\x12+\n" +
 	"\x11unmapped_networks\x18\x06 \x03(\rR\x10unmappedNetworks\x12%\n" +
-	"\x0einactive_slots\x18\a \x01(\fR\rinactiveSlots\"\xe7\x01\n" +
+	"\x0einactive_slots\x18\a \x01(\fR\rinactiveSlots\x12-\n" +
+	"\x12unsettled_gateways\x18\b \x01(\fR\x11unsettledGateways\"\xe7\x01\n" +
 	"\aProblem\x129\n" +
 	"\x05scope\x18\x01 \x01(\x0e2#.holdfast.protocol.v1.Problem.ScopeR\x05scope\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x18\n" +

@@ -600,6 +600,11 @@ func (m *Health) CloneVT() *Health {
 		copy(tmpBytes, rhs)
 		r.InactiveSlots = tmpBytes
 	}
+	if rhs := m.UnsettledGateways; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnsettledGateways = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1542,6 +1547,9 @@ func (this *Health) EqualVT(that *Health) bool {
 		}
 	}
 	if string(this.InactiveSlots) != string(that.InactiveSlots) {
+		return false
+	}
+	if string(this.UnsettledGateways) != string(that.UnsettledGateways) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3348,6 +3356,13 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnsettledGateways) > 0 {
+		i -= len(m.UnsettledGateways)
+		copy(dAtA[i:], m.UnsettledGateways)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnsettledGateways)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.InactiveSlots) > 0 {
 		i -= len(m.InactiveSlots)
 		copy(dAtA[i:], m.InactiveSlots)
@@ -4182,6 +4197,10 @@ func (m *Health) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	l = len(m.InactiveSlots)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.UnsettledGateways)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -8761,6 +8780,40 @@ func (m *Health) UnmarshalVT(dAtA []byte) error {
 			m.InactiveSlots = append(m.InactiveSlots[:0], dAtA[iNdEx:postIndex]...)
 			if m.InactiveSlots == nil {
 				m.InactiveSlots = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsettledGateways", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnsettledGateways = append(m.UnsettledGateways[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnsettledGateways == nil {
+				m.UnsettledGateways = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -59,6 +59,8 @@ type LocalPort struct {
 	IsUnfiltered bool
 	// HasMetadata says that the port needs the metadata proxy.
 	HasMetadata bool
+	// Generation is that of a gateway's list of hypervisors.
+	Generation uint64
 }
 
 // Connection is a TCP or UDP entry of a port's conntrack zone. Source has opened it.
@@ -108,6 +110,8 @@ type Health struct {
 	UnmappedNetworks []uint32
 	// DisconnectedNetworks are the others whose bridge has lost the link of every interface.
 	DisconnectedNetworks []uint32
+	// UnsettledGateways are the slots of the gateways in Requirements whose election or handover has not ended.
+	UnsettledGateways []uint16
 }
 
 // Inspection is the result of Host.Inspect.

@@ -1097,7 +1097,7 @@ type Gateway struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A provider network of any tenant.
 	Network string `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
-	// One IPv4 address in its cidrs.
+	// One address in its cidrs of either family, or one of each.
 	Ips []string `protobuf:"bytes,2,rep,name=ips,proto3" json:"ips,omitempty"`
 	// 1 to 16 hypervisors, in the order of priority. The first that is alive holds the addresses.
 	Hypervisors []string `protobuf:"bytes,3,rep,name=hypervisors,proto3" json:"hypervisors,omitempty"`

@@ -30,8 +30,8 @@ func isVirtualIP(snapshot *intent.Snapshot, network *intent.Network, ip entry.IP
 	})
 }
 
-// listVirtualIPHolders returns the bound ports that may hold the private address of floating, if an unbound port reserves that as a virtual IP.
-func listVirtualIPHolders(snapshot *intent.Snapshot, floating *intent.FloatingIP) []*intent.Port {
+// ListVirtualIPHolders returns the bound ports that may hold the private address of floating, if an unbound port reserves that as a virtual IP.
+func ListVirtualIPHolders(snapshot *intent.Snapshot, floating *intent.FloatingIP) []*intent.Port {
 	port, found := snapshot.FindResource(intent.KindPort, floating.Port).(*intent.Port)
 	if !found || port.Hypervisor != 0 {
 		return nil
@@ -71,7 +71,7 @@ func explainInactiveFloatingIP(snapshot *intent.Snapshot, source *intent.Port, d
 		switch port, hasPort := snapshot.FindResource(intent.KindPort, floating.Port).(*intent.Port); {
 		case !hasPort:
 			return fmt.Sprintf("Floating IP %s has no port.", floating.ID)
-		case port.Hypervisor == 0 && len(listVirtualIPHolders(snapshot, floating)) == 0:
+		case port.Hypervisor == 0 && len(ListVirtualIPHolders(snapshot, floating)) == 0:
 			return fmt.Sprintf("Port %s of floating IP %s is not bound to a hypervisor.", port.ID, floating.ID)
 		case snapshot.GetRouterIDByNetwork(port.Network) == "":
 			return fmt.Sprintf("Floating IP %s needs a router on network %s of its port %s.", floating.ID, snapshot.GetID(intent.KindNetwork, port.Network), port.ID)

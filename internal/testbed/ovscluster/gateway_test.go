@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -48,8 +49,13 @@ func (s *gatewaySite) moveGateway(t *testing.T, hostIndexes ...int) {
 	for _, index := range hostIndexes {
 		s.router.Gateway.Hypervisors = append(s.router.Gateway.Hypervisors, fmt.Sprint("hv-", index))
 	}
-	s.applyIntent(t, intenttest.Put(s.router))
-	s.waitForHeldCount(t, hostIndexes[0], 1)
+	version, err := s.Commit(s.ctx, intenttest.Put(s.router))
+	require.NoError(t, err)
+	response, err := s.Client.Intent().WaitForVersion(s.ctx, connect.NewRequest(&holdfastv1.WaitForVersionRequest{Version: version, TimeoutMs: uint32(deliveryTimeout.Milliseconds())}))
+	require.NoError(t, err)
+	require.True(t, response.Msg.Reached, response.Msg)
+	require.Equal(t, 1, s.countHeld(t, hostIndexes[0]), "the wait has ended before the handover")
+	s.applyIntent(t, intenttest.Put(s.router)) // It waits for the datapaths.
 }
 
 func (s *gatewaySite) countHeld(t *testing.T, hostIndex int) int {
@@ -239,7 +245,7 @@ func testGatewayMovesWithItsConnections(t *testing.T) {
 	for _, hostIndexes := range [][]int{{1, 0}, {0, 1}, {1}, {0}} {
 		t.Logf("moving to %v", hostIndexes)
 		s.moveGateway(t, hostIndexes...)
-		s.waitForHeldCount(t, 1-hostIndexes[0], 0)
+		require.Zero(t, s.countHeld(t, 1-hostIndexes[0]))
 		requireConnections()
 	}
 	first.port.MigrationTarget = "hv-1"
@@ -337,7 +343,8 @@ func testGatewayFailsOverWithoutControllers(t *testing.T) {
 		s.requireARPAnswer(t)
 		requireSilence(0, func() { s.signalHost(t, 0, syscall.SIGCONT) })
 	})
-	t.Run("the holder dies and restarts", func(t *testing.T) {
+	t.Run("the holder dies and restarts, while the agent of the guest is down", func(t *testing.T) {
+		s.Agents[2].Kill()
 		start := time.Now()
 		s.Agents[1].Kill()
 		s.hosts[1].KillSwitch()
@@ -348,6 +355,13 @@ func testGatewayFailsOverWithoutControllers(t *testing.T) {
 			require.NoError(t, s.hosts[1].StartSwitch())
 			require.NoError(t, s.Agents[1].Start())
 		})
+		monitor, err := s.hosts[2].StartMonitor()
+		require.NoError(t, err)
+		defer monitor.Close()
+		requireSilence(1, func() { require.NoError(t, s.Agents[2].Start()) })
+		events, err := monitor.TakeEvents()
+		require.NoError(t, err)
+		require.Empty(t, events, "the agent has not adopted the flow that its switch has learned")
 	})
 	t.Run("a standby loses its underlay", func(t *testing.T) {
 		requireSilence(1, func() { s.underlay.MustRun(t, "ip link set host1 nomaster") })

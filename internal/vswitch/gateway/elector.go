@@ -3,6 +3,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
@@ -60,6 +61,8 @@ type Elector struct {
 	states        map[uint32]*state
 	routersBySlot map[uint16]uint32
 	peers         map[entry.IP]*peer
+	// questionTicks has the tickCount of the first messageQuestion that each hypervisor's agent has not answered.
+	questionTicks map[entry.IP]int
 	// installed mirrors the switch's flows.
 	installed map[uint32]entry.IP
 
@@ -94,7 +97,7 @@ func (p *peer) isReachable() bool { return p != nil && p.hasAnswered && p.switch
 func NewElector(host Host, now time.Time) (*Elector, error) {
 	installed, err := host.ListHolders()
 	return &Elector{
-		host: host, states: map[uint32]*state{}, peers: map[entry.IP]*peer{}, installed: installed, holdDownEnd: holdDownAge, lastTick: now,
+		host: host, states: map[uint32]*state{}, peers: map[entry.IP]*peer{}, questionTicks: map[entry.IP]int{}, installed: installed, holdDownEnd: holdDownAge, lastTick: now,
 		transfers: newTransfers(), outbox: outbox{changed: map[uint32]bool{}, claimed: map[uint32]bool{}, reports: map[entry.IP][]report{}},
 	}, err
 }
@@ -315,7 +318,12 @@ func (e *Elector) HandlePacket(packet responder.Packet, now time.Time) {
 	} else if other != nil {
 		other.switchAge, other.agentAge, other.hasAnswered = 0, 0, true
 	}
+	if head.Type != messageProbe {
+		delete(e.questionTicks, sender)
+	}
 	switch head.Type {
+	case messageQuestion:
+		e.sendMessage([]entry.IP{sender}, encodeMessage(e.tunnelIP, header{Type: messageReports}))
 	case messageReports:
 		for _, received := range decodeItems[report](items) {
 			e.handleReport(sender, received)
@@ -386,22 +394,53 @@ func (e *Elector) selectFlow(current *state) entry.IP {
 	return 0
 }
 
-// publishClaims tells the hypervisors that may send to a gateway, or believe that they hold it.
+// publishClaims tells the hypervisors that may send to a gateway, or believe that they hold it. It repeats a claim
+// to the switch of one whose agent has not answered an earlier tick's question. That takes a packet for each gateway.
 func (e *Elector) publishClaims() {
 	if len(e.claimed) == 0 {
 		return
 	}
+	asked := map[entry.IP]bool{}
 	for router, hosts := range e.host.ListDomainHosts(slices.Collect(maps.Keys(e.claimed))) {
-		if current := e.states[router]; current != nil && current.isConfirmed {
-			if len(current.Candidates) == 1 {
-				hosts = nil // They have no learned flow.
+		current := e.states[router]
+		if current == nil || !current.isConfirmed {
+			continue
+		}
+		if len(current.Candidates) == 1 {
+			hosts = nil // They have no learned flow.
+		}
+		var silent []entry.IP
+		for _, tunnelIP := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts, current.Candidates, current.Former)))) {
+			e.sendReport(current, tunnelIP, 0)
+			if len(current.Candidates) == 1 || tunnelIP == e.tunnelIP || !e.isAlive(tunnelIP) {
+				continue
 			}
-			for _, tunnelIP := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(hosts, current.Candidates, current.Former)))) {
-				e.sendReport(current, tunnelIP, 0)
+			if asked[tunnelIP] = true; cmp.Or(e.questionTicks[tunnelIP], e.tickCount) < e.tickCount {
+				silent = append(silent, tunnelIP)
 			}
 		}
+		if len(silent) > 0 {
+			e.sendMessage(silent, encodeSwitchClaim(e.tunnelIP, router))
+		}
 	}
+	for tunnelIP := range asked {
+		e.questionTicks[tunnelIP] = cmp.Or(e.questionTicks[tunnelIP], e.tickCount)
+	}
+	e.sendMessage(slices.Collect(maps.Keys(asked)), encodeMessage(e.tunnelIP, header{Type: messageQuestion}))
 	clear(e.claimed)
+}
+
+// ListSettled returns, by slot, the generations of the local gateways that this hypervisor holds, cannot hold, or leaves to a preceding one.
+func (e *Elector) ListSettled() map[uint16]uint64 {
+	generations := make(map[uint16]uint64, len(e.routersBySlot))
+	for slot, router := range e.routersBySlot {
+		current := e.states[router]
+		if current != nil && (current.isConfirmed && current.handover == nil || current.IsUnmapped || current.hasForeignHolder ||
+			e.isAlive(current.holder) && current.getRank(current.holder) < current.getRank(e.tunnelIP)) {
+			generations[slot] = current.Generation
+		}
+	}
+	return generations
 }
 
 // ListConflicts returns the sorted addresses of the local gateways that stay unused because an unknown machine answers for them.

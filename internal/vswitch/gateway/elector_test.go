@@ -51,6 +51,36 @@ func TestCandidatesTakeOverInOrderWithoutControllers(t *testing.T) {
 	}
 }
 
+func TestSwitchWithoutAnAgentFollowsAFailover(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulation(t, seed, 0, 1, 2)
+		guestHost := s.hosts[hostCount-1]
+		s.setControllers(false)
+		s.hosts[0].hasSwitch = false
+		s.runFor(5 * time.Second)
+		s.requireHolder(1)
+		require.Zero(t, guestHost.switchClaimCount, "its agent has answered")
+		guestHost.elector, s.hosts[1].hasSwitch = nil, false
+		s.runFor(failoverBound)
+		s.requireHolder(2)
+	}
+}
+
+func TestGatewayIsSettledOnlyAfterItsHandover(t *testing.T) {
+	s := newSimulation(t, 1, 0, 1)
+	holder := s.hosts[0].elector
+	s.setCandidates(1, 0)
+	s.hosts[0].elector = nil // Its switch still forwards.
+	s.runFor(2 * time.Second)
+	require.Empty(t, s.hosts[1].elector.ListSettled())
+	s.hosts[0].elector = holder
+	s.runFor(time.Second)
+	s.requireHolder(1)
+	for _, host := range s.hosts[:2] {
+		require.Equal(t, map[uint16]uint64{testSlot: s.generation}, host.elector.ListSettled())
+	}
+}
+
 func TestHostThatIsCutOffWithAnOutdatedListStaysSilent(t *testing.T) {
 	for _, cutOffIndex := range []int{0, 1} {
 		t.Run(fmt.Sprint("candidate ", cutOffIndex), func(t *testing.T) {

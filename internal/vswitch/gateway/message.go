@@ -34,6 +34,8 @@ const (
 	// messageConnections has mappings, and messageReceipt acknowledges it by its Sequence.
 	messageConnections messageType = 3
 	messageReceipt     messageType = 4
+	// messageQuestion has no items. The receiver's agent answers with an empty messageReports.
+	messageQuestion messageType = 5
 )
 
 type header struct {
@@ -136,6 +138,12 @@ func encodeMessage(tunnelIP entry.IP, head header, items ...any) []byte {
 		operation = flow.ARPGatewayProbe
 	}
 	return encodeARP(mac, broadcastMAC, operation, endpoint{mac: mac}, endpoint{}, append([]any{head}, items...)...)
+}
+
+// encodeSwitchClaim returns a frame of flow.ARPGatewayClaim.
+func encodeSwitchClaim(tunnelIP entry.IP, router uint32) []byte {
+	mac := flow.GetGatewayHostMAC(tunnelIP)
+	return encodeARP(mac, broadcastMAC, flow.ARPGatewayClaim, endpoint{entry.IP(router), mac}, endpoint{})
 }
 
 // getItemsPerMessage returns how many items of type T fit into a message.

@@ -53,7 +53,7 @@ type simulatedHost struct {
 	// translatedPorts is the conntrack zone.
 	translatedPorts map[uint16]bool
 	// claimCount counts the frames with the gateway's address as the sender.
-	claimCount, broadcastCount, writeCount int
+	claimCount, broadcastCount, writeCount, switchClaimCount int
 }
 
 func newSimulation(t *testing.T, seed uint64, candidates ...int) *simulation {
@@ -180,6 +180,10 @@ func (h *simulatedHost) sendTunneledFrame(receiver *simulatedHost, frame []byte)
 	}
 	if decoded, _ := decodeARP(frame); decoded.operation == flow.ARPGatewayProbe {
 		h.receivePacket(frame, flow.RequestGatewayMessage, receiver.tunnelIP)
+	} else if decoded.operation == flow.ARPGatewayClaim {
+		if receiver.switchClaimCount++; receiver.holders[uint32(decoded.sender.ip)] != flow.HolderLocal {
+			receiver.holders[uint32(decoded.sender.ip)] = h.tunnelIP
+		}
 	} else {
 		receiver.receivePacket(frame, flow.RequestGatewayMessage, h.tunnelIP)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,23 @@ type gatewayLink struct {
 	writeSignal chan struct{}
 	// retainedZones is sorted.
 	retainedZones atomic.Pointer[[]uint16]
+	// settled is a result of gateway.Elector.ListSettled. Only the Elector's goroutine writes it, under Switch.healthMutex.
+	settled map[uint16]uint64
+}
+
+func (g *gatewayLink) listUnsettled(requirements vswitch.Requirements) (slots []uint16) {
+	for _, required := range requirements.Gateways {
+		if generation, found := g.settled[required.Slot]; !found || generation != required.Generation {
+			slots = append(slots, required.Slot)
+		}
+	}
+	return slots
+}
+
+func (s *Switch) reportSettledGateways(settled map[uint16]uint64) {
+	if !maps.Equal(settled, s.gateways.settled) {
+		s.updateHealth(func() { s.gateways.settled = settled })
+	}
 }
 
 var _ vswitch.CurrencyFollower = (*Switch)(nil)
@@ -84,6 +102,7 @@ func (s *Switch) electHolders(parent context.Context) {
 	host := &electorHost{Connection: connection, owner: s, ctx: ctx, results: make(chan func(*gateway.Elector))}
 	defer host.workers.Wait()
 	defer cancel()
+	defer s.reportSettledGateways(nil)
 	context.AfterFunc(ctx, connection.Close)
 	elector, err := gateway.NewElector(host, time.Now())
 	if err != nil {
@@ -119,6 +138,9 @@ func (s *Switch) electHolders(parent context.Context) {
 		if err = errors.Join(err, elector.Flush()); err != nil && ctx.Err() == nil && time.Since(lastWarning) > time.Minute {
 			lastWarning = time.Now()
 			s.logger.Warn("cannot elect the holder of a gateway", "error", err)
+		}
+		if isTick && err == nil {
+			s.reportSettledGateways(elector.ListSettled())
 		}
 	}
 }

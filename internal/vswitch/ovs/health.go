@@ -128,7 +128,7 @@ func (s *Switch) computeHealth(o *observation, requirements vswitch.Requirements
 	health := vswitch.Health{
 		Problems:     slices.Concat(s.databaseProblems, o.problems, tunnelProblems, s.limiterFindings.problems, o.listProviderProblems(requirements)),
 		LimitedSlots: s.limiterFindings.limitedSlots, UnreachablePeers: unreachablePeers, UnmappedNetworks: o.listUnmappedNetworks(requirements),
-		DisconnectedNetworks: o.listDisconnectedNetworks(requirements),
+		DisconnectedNetworks: o.listDisconnectedNetworks(requirements), UnsettledGateways: s.gateways.listUnsettled(requirements),
 	}
 	for _, failed := range slices.Sorted(maps.Keys(s.auxiliaryErrors)) {
 		if message := s.auxiliaryErrors[failed]; message != "" {

@@ -1,6 +1,7 @@
 package openflow
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -8,7 +9,7 @@ import (
 )
 
 // holderCookie marks the flows of flow.NewHolderRule, which are learned flows too.
-const holderCookie = learnedCookie + 1
+const holderCookie = flow.HolderCookie
 
 func (f Flow) isHolder() bool {
 	return f.Cookie == holderCookie && flow.Table(f.Table) == flow.TableGatewayHolder
@@ -21,7 +22,11 @@ func (c *Connection) ListHolders() (map[uint32]entry.IP, error) {
 	var altered []Flow
 	for _, current := range flows {
 		rule, isExact := current.decodeRule()
-		if router, holder, isValid := flow.ParseHolderRule(rule); isExact && isValid {
+		router, holder, isValid := flow.ParseHolderRule(rule)
+		if !isExact && isValid { // The switch may have written it, with flow.LearnHolder.
+			isExact = EncodeRule(rule).ComputeID() == current.ComputeID() && bytes.Equal(current.Instructions, flow.AppendLearnedHolderInstructions(nil, uint32(holder)))
+		}
+		if isExact && isValid {
 			holders[router] = holder
 		} else if current.isHolder() {
 			altered = append(altered, current)
