@@ -32,6 +32,15 @@ The first version also scanned the main thread on the kernel datapath, and kept 
 | On the kernel datapath, 3 of the first 14 seeds lost a TCP ACK to an address's new owner. A SYN to the former owner had left a half-open entry, and conntrack rejects the ACK before the owners are compared. | The oracle was too strict: no handshake had completed. It now leaves that ACK open. |
 | One UDP packet was missing in a guest with one CPU, while `ovs-vswitchd` logged stalls of 2 to 3 s. | Cause unknown. The 5 s wait for late frames began before the switches were idle, so a stall could use it up; it is now a count of attempts. |
 
+## Gateways
+
+The uplinks are not connected, and a stall of 600 ms would move a gateway between live candidates. Half of the gateways therefore get a first candidate that has no host: the election, the learned flows and the agent's ARP are all needed, and the holder is still certain. The IPv6 run sends through gateways too.
+
+| Finding | Outcome |
+|---|---|
+| The oracle excused an opener's ICMP error under a shared group. Open vSwitch skips the move of the remote address for it, so the switch looked up the tenant of the local one. | Fixed in the pipeline; the exception is gone |
+| With two gateways on one host, the first outbound packet of a step was lost in 3 of 12 runs. I suspected the learned flows. | Nine packets had waited for one next hop, and the agent holds eight, as documented. The test sends eight at a time. |
+
 ## Wrong guesses
 
 - Open vSwitch died in the middle of runs. It was `Pdeathsig`, which fires when the forking *thread* exits; killing an agent ends a thread. The daemons now start from a thread that never exits.

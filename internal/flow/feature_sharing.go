@@ -16,8 +16,11 @@ var sharingFeature = feature{
 	obsoletes: func(rule Rule) bool {
 		return rule.Table == TableResolved && slices.Equal(rule.Matches, []Match{matchTenantLookup})
 	},
-	staticRules: []Rule{{TableResolved, priorityGuard - 1, []Match{matchTenantLookup}, nil}},
-	successors:  map[shape][]shape{shapeForeignRules: {}},
+	staticRules: []Rule{
+		{TableResolved, priorityGuard - 1, []Match{matchTenantLookup}, nil},
+		newOpenerErrorRule(icmpProtocolUnreachable), newOpenerErrorRule(icmpPortUnreachable),
+	},
+	successors: map[shape][]shape{shapeForeignRules: {}},
 	templates: map[shape]template{
 		shapeHostTenant: func(slot, _, tenant uint64) Rule {
 			return Rule{TableResolved, priorityGuard, []Match{matchExact(RegisterSlot, slot), matchTenantLookup}, []Action{SetField{RegisterTenant, tenant}}}
@@ -44,6 +47,13 @@ var sharingFeature = feature{
 			},
 		},
 	},
+}
+
+// newOpenerErrorRule leaves the opener's address for the lookup of its tenant, because Open vSwitch skips the move in TableDirection for its ICMP error.
+func newOpenerErrorRule(code uint64) Rule {
+	actions := newFloatingOwnerLookup(FieldSourceIP, FieldDestinationIP)
+	actions = slices.Insert(actions, len(actions)-1, Action(Move{FieldSourceIP, RegisterNeighborIP}))
+	return newAcceptorErrorRule(priorityGuard, actions, ICMPUnreachable, matchExact(FieldICMPCode, code), matchReceiving)
 }
 
 // getTenantMask returns the bits of RegisterTenant that a member in a provider network matches.

@@ -21,7 +21,7 @@ const (
 type statistics struct {
 	deliveredCount, droppedCount, undeterminedCount int
 	// The others are parts of deliveredCount.
-	statefulCount, fragmentedCount, duringChangeCount, inboundCount, outboundCount, translatedCount int
+	statefulCount, fragmentedCount, duringChangeCount, inboundCount, outboundCount, gatewayReplyCount int
 }
 
 // checker sends probes and compares what all interfaces receive with the oracle's predictions.
@@ -141,8 +141,8 @@ func (c *checker) countPrediction(p packet, expected prediction) (outcome string
 	if slices.Contains(floatingAddresses, p.server.Addr()) {
 		c.inboundCount++
 	}
-	if slices.Contains(gatewayAddresses, p.server.Addr()) {
-		c.translatedCount++
+	if slices.Contains(gatewayAddresses, p.server.Addr()) || p.isIPv6 && p.client.Addr() == remoteAddress {
+		c.gatewayReplyCount++
 	}
 	if expected.deliveries[0].index == uplinkIndex {
 		c.outboundCount++

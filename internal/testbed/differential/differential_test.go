@@ -111,7 +111,7 @@ func runSeed(t *testing.T, seed uint64, featureVersion uint32, isIPv6 bool) {
 		r.changeWorld("reachable floating IP", r.generator.admitFloatingTraffic(), withoutFault)
 		r.checkRound()
 	}
-	if featureVersion >= intent.FeatureVersion5 && !isIPv6 {
+	if featureVersion >= intent.FeatureVersion5 {
 		r.checkGateways()
 	}
 

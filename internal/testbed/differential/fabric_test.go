@@ -170,7 +170,7 @@ func (f *fabric) receiveFrames() (deliveries []delivery) {
 			if v.index != uplinkIndex && isMarkFrame(f.buffer[:size]) {
 				continue
 			}
-			if v.index != uplinkIndex || !f.handleUplinkARP(v, f.buffer[:size]) {
+			if v.index != uplinkIndex || !f.resolveUplinkGateway(v, f.buffer[:size]) {
 				deliveries = append(deliveries, delivery{v, string(f.buffer[:size])})
 			}
 		}

@@ -67,7 +67,7 @@ func (w world) findInboundPath(uplink vif, p packet) path {
 	}
 	port := w.ports[w.floatingIPs[p.server.Addr().String()].GetPort()]
 	router, gateway := w.findGateway(port.GetNetwork())
-	isInside := slices.ContainsFunc(router.GetInterfaces(), func(other *holdfastv1.RouterInterface) bool { return w.containsAddress(other.Network, p.client.Addr()) })
+	isInside := w.isInside(router, p.client.Addr())
 	if !w.hasVersion4Flows {
 		isInside = w.findOwner(w.getTenant(port), p.client.Addr()) != nil
 	}
@@ -107,8 +107,17 @@ func (t *traffic) generateFloatingPackets(w world) (inbound []probe, replies [2]
 	return inbound, replies
 }
 
-// handleUplinkARP reports whether frame is ARP, and answers a request for the gateway.
-func (f *fabric) handleUplinkARP(uplink vif, frame []byte) bool {
+func newProviderNetwork() *holdfastv1.Network {
+	return &holdfastv1.Network{Id: providerNetwork, Tenant: "sentinel", Cidrs: []string{"198.51.100.0/24"},
+		Dhcp: &holdfastv1.DHCP{Gateway: uplinkGateway.String()}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"}}
+}
+
+// resolveUplinkGateway answers an ARP request or a solicitation for the gateway. It reports whether frame is ARP.
+func (f *fabric) resolveUplinkGateway(uplink vif, frame []byte) bool {
+	if advertisement := answerSolicitation(frame, uplinkGateway); advertisement != nil {
+		_, err := unix.Write(f.taps[uplink], advertisement)
+		require.NoError(f.t, err)
+	}
 	if !slices.Equal(frame[12:14], encodeFields(uint16(ethTypeARP))) {
 		return false
 	}

@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"net/netip"
@@ -57,6 +58,9 @@ func (w world) mapIntent() world {
 		for _, gateway := range router.Interfaces {
 			gateway.Ip = mapText(gateway.Ip)
 		}
+		if router.Gateway != nil {
+			router.Gateway.Ips, router.Gateway.SnatDisabled = append(router.Gateway.Ips, mapText(router.Gateway.Ips[0])), false
+		}
 		for _, route := range router.Routes {
 			route.Destination, route.NextHop = mapText(route.Destination), mapText(route.NextHop)
 		}
@@ -81,7 +85,7 @@ func (w world) mapIntent() world {
 // selectIPv6Probes omits the probes that IPv6 has no counterpart of.
 func selectIPv6Probes(probes []probe) (selected []probe) {
 	for _, next := range probes {
-		if next.kind != kindARP && next.kind != kindDiscover && next.index != uplinkIndex {
+		if next.kind != kindARP && next.kind != kindDiscover && !slices.Contains(floatingAddresses, next.server.Addr()) {
 			next.isIPv6 = true
 			selected = append(selected, next)
 		}
@@ -109,6 +113,19 @@ func (p packet) encodeIPv6Fragment(protocol uint8, payload []byte, flagsAndOffse
 func (p packet) encodeICMPv6(typeAndCode uint16, body ...any) []byte {
 	message := encodeFields(typeAndCode, uint16(0), encodeFields(body...))
 	return setChecksum(message, 2, encodeFields(p.encodeAddresses(), uint16(protocolICMPv6), uint16(len(message))))
+}
+
+// answerSolicitation returns nil unless frame is a neighbor solicitation for the counterpart of address.
+func answerSolicitation(frame []byte, address netip.Addr) []byte {
+	const solicitation, targetOffset = 135, 62
+	target := mapAddress(address).AsSlice()
+	if !isIPv6Frame(frame) || frame[20] != protocolICMPv6 || frame[54] != solicitation || !bytes.HasPrefix(frame[targetOffset:], target) {
+		return nil
+	}
+	addresses := slices.Concat(target, frame[22:38])
+	message := encodeFields([]uint32{0x88000000, 0xe0000000}, target, uint16(0x0201), getMAC(address))
+	return encodeFields(frame[6:12], getMAC(address), []uint16{ethTypeIPv6, 0x6000, 0, uint16(len(message))}, uint8(protocolICMPv6), uint8(255), addresses,
+		setChecksum(message, 2, encodeFields(addresses, uint16(protocolICMPv6), uint16(len(message)))))
 }
 
 func isIPv6Frame(frame []byte) bool {

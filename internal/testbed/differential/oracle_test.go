@@ -369,11 +369,10 @@ func (o *oracle) applyRules(portID string, isEgress bool, connection tuple, p pa
 				return rule.PortMax != 0 || p.getFrameCount() > maxReleasedFragmentCount
 			})
 		}
-		if p.kind == kindError && connection == p.tuple {
-			// With the kernel datapath, Open vSwitch has no original tuple for an ICMP error from the connection's
-			// client. With the userspace datapath it matches that tuple, but skips the move for the lookup of the tenant.
+		if p.kind == kindError && connection == p.tuple && !o.isUserspace {
+			// With the kernel datapath, Open vSwitch has no original tuple for an ICMP error from the connection's client.
 			rules = slices.DeleteFunc(rules, func(rule *holdfastv1.SecurityRule) bool {
-				return w.groups[rule.RemoteGroup].GetShared() || !o.isUserspace && (rule.Protocol != "any" || rule.RemoteGroup != "" || rule.RemoteCidr != "")
+				return rule.Protocol != "any" || rule.RemoteGroup != "" || rule.RemoteCidr != ""
 			})
 		}
 		result.mayDrop = result.mayDrop || len(rules) == 0

@@ -74,6 +74,9 @@ func (w world) routePacket(network string, p packet) (string, packet) {
 		return providerNetwork, p
 	}
 	if router.Gateway != nil && longestLength < 0 && p.ttl > 1 {
+		if !w.admitsOutboundSource(router, p.client.Addr()) {
+			return "", p
+		}
 		return providerNetwork, leaveGateway(router, p)
 	}
 	for _, gateway := range router.Interfaces {
@@ -143,7 +146,7 @@ func listPaths(worlds []world, v vif, p packet) (paths []path) {
 				}
 				if found.receiver != (endpoint{}) {
 					found.delivered = routed
-					if p.isIPv6 {
+					if p.isIPv6 && network != providerNetwork {
 						found.delivered.destinationMAC = findGuestMAC(receiving.ports[found.receiver.portID], routed.server.Addr())
 					}
 				}

@@ -62,8 +62,7 @@ func newSite(t *testing.T, featureVersion uint32) *site {
 	require.NoError(t, err)
 	t.Cleanup(func() { s.Client.Close() })
 	operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.Network{Id: "sentinel", Tenant: "sentinel", Cidrs: []string{"10.9.0.0/16"}})}
-	operations = append(operations, intenttest.Put(&holdfastv1.Network{Id: providerNetwork, Tenant: "sentinel", Cidrs: []string{"198.51.100.0/24"},
-		Dhcp: &holdfastv1.DHCP{Gateway: uplinkGateway.String()}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"}}))
+	operations = append(operations, intenttest.Put(newProviderNetwork()))
 	metadataAPI, secretFile := httptest.NewServer(http.NotFoundHandler()), filepath.Join(t.TempDir(), "secret")
 	t.Cleanup(metadataAPI.Close)
 	require.NoError(t, os.WriteFile(secretFile, []byte("secret"), 0o600))

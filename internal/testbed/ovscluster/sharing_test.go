@@ -1,8 +1,10 @@
 package ovscluster
 
 import (
+	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,6 +57,26 @@ func testSharingBetweenTenants(t *testing.T) {
 		}
 		routed.requireConnection(t, visitor, 81)
 		visitor.requireConnection(t, routed, 81)
+	})
+
+	t.Run("the ICMP error of another tenant's member reaches the side that accepted", func(t *testing.T) {
+		if s.hosts[0].GetDatapathType() != ovstest.UserspaceDatapath {
+			return // See TestKernelDatapathPassesAnErrorToAServerUnderItsRule.
+		}
+		s.applyIntent(t, intenttest.Put(&holdfastv1.SecurityRule{Id: "common-udp", SecurityGroup: "common", Direction: "ingress", Protocol: "udp", RemoteGroup: "common"}))
+		client := routed.openEndpoint(t, routed.ip, 5000)
+		var server *net.UDPConn
+		require.NoError(t, member.Enter(func() (err error) {
+			server, err = net.DialUDP("udp4", &net.UDPAddr{Port: 5000}, net.UDPAddrFromAddrPort(client.address))
+			return err
+		}))
+		defer server.Close()
+		requireDatagram(t, client.UDPConn, netip.AddrPortFrom(member.ip, 5000), server, "request")
+		require.NoError(t, client.Close())
+		_, err := server.Write([]byte("reply"))
+		require.NoError(t, err)
+		_, err = server.Read(make([]byte, 1))
+		require.ErrorIs(t, err, syscall.ECONNREFUSED)
 	})
 
 	t.Run("a trusted tenant's port holds a virtual IP", func(t *testing.T) {
