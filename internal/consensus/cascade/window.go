@@ -5,8 +5,10 @@ import "time"
 const (
 	// growthGain is the least rate of a catch-up, as a multiple of the log's growth.
 	growthGain = 1.5
-	// excessRate, in bytes per second, is added on a path without a queue. A state machine applies no more.
+	// excessRate, in bytes per second, is added on a path without a queue.
 	excessRate = 16e6
+	// A slice may have more while the last one took at most maxSliceDelay longer than the quickest. That leaves time to read, send and sync it.
+	maxSliceDelay = 8 * time.Millisecond
 	// The first slice is small, so that its round trip is the path's own.
 	minSliceBytes = 4 << 10
 	maxSliceBytes = 1 << 20
@@ -14,8 +16,8 @@ const (
 
 // Window sizes the slices of old entries for one member. The caller sends the next slice once the
 // last is acknowledged. A slice has what the log has grown meanwhile, which the link would carry
-// anyway, so the member gains on the log whatever else uses the link. The rest of a slice has a fixed
-// size, so its rate falls as a queue lengthens the round trip. The zero value starts a catch-up.
+// anyway, so the member gains on the log whatever else uses the link. The rest of a slice shrinks
+// to a fixed size once a queue lengthens the round trip, so its rate then falls. The zero value starts a catch-up.
 type Window struct {
 	excessBytes, logBytes   uint64
 	startedAt, minRoundTrip time.Duration
@@ -30,9 +32,15 @@ func (w *Window) StartSlice(now time.Duration, logBytes uint64) (maxBytes uint64
 		*w = Window{excessBytes: minSliceBytes, logBytes: logBytes, startedAt: now, minRoundTrip: time.Hour}
 		return minSliceBytes
 	}
-	growthBytes := logBytes - w.logBytes
-	w.minRoundTrip, w.logBytes, w.startedAt = min(w.minRoundTrip, now-w.startedAt), logBytes, now
+	growthBytes, roundTrip := logBytes-w.logBytes, now-w.startedAt
+	w.minRoundTrip, w.logBytes, w.startedAt = min(w.minRoundTrip, roundTrip), logBytes, now
+	limit := uint64(excessRate * w.minRoundTrip.Seconds())
+	if roundTrip <= w.minRoundTrip+maxSliceDelay {
+		limit = max(limit, w.excessBytes+w.excessBytes/4)
+	} else {
+		limit = max(limit, w.excessBytes-w.excessBytes/4)
+	}
 	// Doubling keeps one slow round trip from allowing a large slice.
-	w.excessBytes = max(minSliceBytes, min(2*w.excessBytes, uint64(excessRate*w.minRoundTrip.Seconds()), maxSliceBytes))
+	w.excessBytes = max(minSliceBytes, min(2*w.excessBytes, limit, maxSliceBytes))
 	return min(w.excessBytes+uint64(growthGain*float64(growthBytes)), maxSliceBytes)
 }
