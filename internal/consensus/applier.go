@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,8 @@ const (
 	minStopApplyDuration = time.Second
 	// A leader hands over at each maxCheckpointReplacements-th replacement of an unusable checkpoint.
 	maxCheckpointReplacements = 3
+	// maxMergedTaskBytes is about 4 ms of execution. It bounds how long a proposal's result waits for later entries.
+	maxMergedTaskBytes = 64 << 10
 	// stopPollInterval is how often waitForCheckpoint checks its checkpoint.
 	stopPollInterval = 10 * time.Millisecond
 )
@@ -46,8 +49,9 @@ type applier struct {
 	*Node
 	// mutex is held during a task, and guards the fields that are not atomic.
 	mutex     sync.Mutex
-	entries   []Entry
 	lastEntry *raftpb.Entry
+	// unfinishedBatches counts the calls of PipelinedMachine.StartApply that have not called finish.
+	unfinishedBatches sync.WaitGroup
 	// replacementCount counts the calls of replaceCheckpoint that started a checkpoint.
 	replacementCount int
 	// logBytes and applyDuration count from the last checkpoint.
@@ -77,21 +81,50 @@ func (a *applier) run() (err error) {
 		}
 	}()
 	a.thresholdFactor = 1 + rand.Float64()/2
-	completeTask := a.replica.CompleteTask
 	for tasks := a.tasks.takeAll(a.ctx); tasks != nil; tasks = a.tasks.takeAll(a.ctx) {
-		for _, task := range tasks {
-			if err := a.runTask(task); err != nil {
+		for len(tasks) > 0 {
+			count := countMergeableTasks(tasks)
+			if err := a.runTasks(tasks[:count]); err != nil {
 				return err
 			}
-			a.submit(completeTask)
+			tasks = tasks[count:]
 		}
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.unfinishedBatches.Wait()
 	return nil
 }
 
-func (a *applier) runTask(task replica.Task) error {
+// countMergeableTasks returns the length of the prefix of tasks that runs as one batch, which is at least 1.
+// Each batch costs several wake-ups of goroutines, which take milliseconds on a host that withholds CPU time.
+func countMergeableTasks(tasks []replica.Task) (count int) {
+	for byteCount := 0; count < len(tasks) && len(tasks[count].Entries) > 0; count++ {
+		if byteCount += tasks[count].ByteCount; byteCount > maxMergedTaskBytes {
+			break
+		}
+	}
+	return max(count, 1)
+}
+
+func (a *applier) completeTasks(count int) {
+	a.submit(func() {
+		for range count {
+			a.replica.CompleteTask()
+		}
+	})
+}
+
+// runTasks takes one task, or several with entries.
+func (a *applier) runTasks(tasks []replica.Task) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	task := tasks[0]
+	if len(task.Entries) > 0 {
+		a.applyEntries(tasks)
+		return nil
+	}
+	a.unfinishedBatches.Wait()
 	switch {
 	case task.RestoreIndex != 0:
 		a.lastEntry = nil
@@ -108,9 +141,8 @@ func (a *applier) runTask(task replica.Task) error {
 			}
 			return nil
 		})
-	default:
-		return a.applyEntries(task)
 	}
+	a.completeTasks(1)
 	return nil
 }
 
@@ -126,32 +158,45 @@ func appendDecodedEntries(entries []Entry, storedEntries []*raftpb.Entry) []Entr
 	return entries
 }
 
-func (a *applier) applyEntries(task replica.Task) error {
-	a.entries = appendDecodedEntries(a.entries, task.Entries)
-	for _, stored := range task.Entries {
-		a.logBytes += int64(len(stored.Data)) + entryOverheadBytes
+func (a *applier) applyEntries(tasks []replica.Task) {
+	var entries []Entry
+	for _, task := range tasks {
+		entries = appendDecodedEntries(slices.Grow(entries, len(task.Entries)), task.Entries)
+		a.logBytes += int64(task.ByteCount + len(task.Entries)*entryOverheadBytes)
+	}
+	firstIndex, entryCount := entries[0].Index, len(entries)
+	finish := func(results [][]byte) {
+		defer a.unfinishedBatches.Done()
+		if len(results) != entryCount {
+			a.fail(fmt.Errorf("state machine returned %d results for %d entries", len(results), entryCount))
+			return
+		}
+		for _, task := range tasks {
+			for _, proposal := range task.Proposals {
+				proposal.Finish(results[proposal.Index-firstIndex], nil)
+			}
+		}
+		a.completeTasks(len(tasks))
 	}
 	a.lastEntry = nil // If Apply panics, the state is not that of any entry.
 	startedAt := time.Now()
-	phasetrace.RecordLog(phasetrace.ApplyStarted, a.entries[len(a.entries)-1].Index)
-	results := a.config.StateMachine.Apply(a.entries)
+	phasetrace.RecordLog(phasetrace.ApplyStarted, entries[entryCount-1].Index)
+	a.unfinishedBatches.Add(1)
+	if machine, isPipelined := a.config.StateMachine.(PipelinedMachine); isPipelined {
+		machine.StartApply(entries, finish)
+	} else {
+		finish(a.config.StateMachine.Apply(entries))
+	}
 	duration := time.Since(startedAt)
 	a.applyDuration, a.incrementApplyDuration = a.applyDuration+duration, a.incrementApplyDuration+duration
-	if len(results) != len(a.entries) {
-		return fmt.Errorf("state machine returned %d results for %d entries", len(results), len(a.entries))
-	}
-	for _, proposal := range task.Proposals {
-		proposal.Finish(results[proposal.Index-a.entries[0].Index], nil)
-	}
-	clear(a.entries)
-	a.entries, a.lastEntry = a.entries[:0], task.Entries[len(task.Entries)-1]
+	task := tasks[len(tasks)-1]
+	a.lastEntry = task.Entries[len(task.Entries)-1]
 
 	if a.isCheckpointDue(task.HasBacklog) && !a.isWritingCheckpoint.Swap(true) {
 		a.startCheckpoint()
 	} else if a.isIncrementDue() {
 		a.startIncrement()
 	}
-	return nil
 }
 
 func (a *applier) isCheckpointDue(hasBacklog bool) bool {
@@ -219,6 +264,7 @@ func (a *applier) replaceCheckpoint(index uint64, cause error) {
 func (a *applier) startCheckpoint() {
 	header := checkpoint.Header{Index: a.lastEntry.GetIndex(), Term: a.lastEntry.GetTerm()}
 	a.checkpointIndex.Store(header.Index)
+	a.unfinishedBatches.Wait()
 	a.startIncrement()
 	payload, release := a.config.StateMachine.Checkpoint()
 	a.logBytes, a.applyDuration = 0, 0

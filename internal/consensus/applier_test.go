@@ -2,9 +2,13 @@ package consensus
 
 import (
 	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
@@ -62,4 +66,59 @@ func TestPrepareStopWritesACheckpointOnlyAfterALongReplay(t *testing.T) {
 	member.start()
 	c.checkConvergence()
 	require.Equal(t, 1, member.machine.restoreCount)
+}
+
+// delayedMachine executes each batch in executionTime, and finishes it finishDelay later.
+type delayedMachine struct {
+	*listMachine
+	executionTime, finishDelay time.Duration
+	previousFinished           chan struct{}
+	unfinishedCount            atomic.Int32
+}
+
+func (m *delayedMachine) StartApply(entries []Entry, finish func([][]byte)) {
+	time.Sleep(m.executionTime)
+	results, previousFinished, finished := m.Apply(entries), m.previousFinished, make(chan struct{})
+	m.previousFinished = finished
+	m.unfinishedCount.Add(1)
+	time.AfterFunc(m.finishDelay, func() {
+		defer close(finished)
+		if previousFinished != nil {
+			<-previousFinished
+		}
+		m.unfinishedCount.Add(-1)
+		finish(results)
+	})
+}
+
+func (m *delayedMachine) Checkpoint() (io.WriterTo, func()) {
+	assert.Zero(m.t, m.unfinishedCount.Load(), "unfinished batches at a checkpoint")
+	return m.listMachine.Checkpoint()
+}
+
+func TestEntryWaitsForAtMostOneEarlierBatch(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	const executionTime, finishDelay = 20 * time.Millisecond, 40 * time.Millisecond
+	c := newTestCluster(t, 1, nil)
+	member := c.members[0]
+	member.config.StateMachine = &delayedMachine{listMachine: &listMachine{t: t, lastIndex: 1}, executionTime: executionTime, finishDelay: finishDelay}
+	member.start()
+	t.Cleanup(member.stop)
+	c.propose(member, 1)
+
+	var proposers sync.WaitGroup
+	for range 100 {
+		proposers.Go(func() {
+			startedAt := time.Now()
+			_, err := member.Propose(t.Context(), []byte("command"))
+			assert.NoError(t, err)
+			assert.Less(t, time.Since(startedAt), 2*executionTime+finishDelay+10*time.Millisecond)
+		})
+		time.Sleep(3 * time.Millisecond)
+	}
+	checkpointIndex := member.applier.startCheckpointIf(t.Context(), func() bool { return true })
+	require.NotZero(t, checkpointIndex)
+	proposers.Wait()
 }

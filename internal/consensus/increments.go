@@ -91,6 +91,7 @@ func (a *applier) startIncrement() {
 	if !isIncremental || header.Index == previousIndex {
 		return
 	}
+	a.unfinishedBatches.Wait()
 	payload := machine.TakeIncrement()
 	a.incrementIndex, a.incrementApplyDuration = header.Index, 0
 	// An earlier release would never remove the file.

@@ -68,6 +68,14 @@ type StateMachine interface {
 	Restore(index uint64, reader io.Reader) error
 }
 
+// PipelinedMachine is a StateMachine whose entries have effects that follow their execution, on other goroutines.
+type PipelinedMachine interface {
+	StateMachine
+	// StartApply is called in place of Apply, and owns entries. It calls finish once for each call, in their order,
+	// from any goroutine. While a call of finish is outstanding, the node calls no other method.
+	StartApply(entries []Entry, finish func(results [][]byte))
+}
+
 // Member is one controller of the cluster.
 type Member struct {
 	// ID is the Raft ID. It changes when the member rejoins after losing its disk.

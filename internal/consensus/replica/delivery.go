@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	maxTasksInFlight = 4
-	maxTaskBytes     = 256 << 10
+	// The state machine gets each entry at its commit, unless it is this far behind. It can then take all waiting tasks at once.
+	maxTasksInFlight     = 64
+	maxTaskBytesInFlight = 4 * maxTaskBytes
+	maxTaskBytes         = 256 << 10
 	// backlogThreshold is the delay of the state machine that makes a member a poor leader.
 	backlogThreshold = 250 * time.Millisecond
 )
@@ -23,6 +25,8 @@ type Task struct {
 	// PruneIndex names the current checkpoint; older ones can be deleted.
 	PruneIndex uint64
 	Entries    []*raftpb.Entry
+	// ByteCount sums the Data of Entries.
+	ByteCount int
 	// Proposals are this replica's proposals among Entries, in order.
 	Proposals []*Proposal
 	// HasBacklog says that committed entries wait long for the state machine.
@@ -37,11 +41,17 @@ type deliveryState struct {
 	// of the last such entry seen by this process.
 	committedIndex, committedTerm uint64
 	deliveredIndex, appliedIndex  uint64
-	// taskEndIndexes has the applied index after each task in flight.
-	taskEndIndexes []uint64
+	tasksInFlight                 []taskInFlight
+	taskBytesInFlight             int
 	// backlogIndex was committed at backlogSince, and is replaced once it is applied.
 	backlogIndex uint64
 	backlogSince time.Duration
+}
+
+type taskInFlight struct {
+	// endIndex is the applied index after the task.
+	endIndex  uint64
+	byteCount int
 }
 
 func (r *Replica) handleCommittedEntries(message *raftpb.Message) {
@@ -79,7 +89,11 @@ func (r *Replica) sampleBacklog() {
 }
 
 func (r *Replica) submitTask(task Task) {
-	r.taskEndIndexes = append(r.taskEndIndexes, r.deliveredIndex)
+	for _, entry := range task.Entries {
+		task.ByteCount += len(entry.Data)
+	}
+	r.tasksInFlight = append(r.tasksInFlight, taskInFlight{r.deliveredIndex, task.ByteCount})
+	r.taskBytesInFlight += task.ByteCount
 	r.Host.Apply(task)
 }
 
@@ -91,7 +105,7 @@ func (r *Replica) restoreCheckpoint(index uint64) {
 
 func (r *Replica) deliverEntries() {
 	// While a checkpoint is being installed, the entries before it may be gone.
-	for r.deliveredIndex >= r.state.CompactedIndex && len(r.taskEndIndexes) < maxTasksInFlight {
+	for r.deliveredIndex >= r.state.CompactedIndex && len(r.tasksInFlight) < maxTasksInFlight && (r.taskBytesInFlight < maxTaskBytesInFlight || len(r.tasksInFlight) == 1) {
 		entries := r.takeNextEntries()
 		if len(entries) == 0 {
 			return
@@ -114,7 +128,8 @@ func (r *Replica) takeNextEntries() []*raftpb.Entry {
 
 // CompleteTask reports that the oldest task in flight has finished.
 func (r *Replica) CompleteTask() {
-	r.appliedIndex = r.taskEndIndexes[0]
-	r.taskEndIndexes = r.taskEndIndexes[1:]
+	task := r.tasksInFlight[0]
+	r.appliedIndex, r.tasksInFlight = task.endIndex, r.tasksInFlight[1:]
+	r.taskBytesInFlight -= task.byteCount
 	r.completeReadRounds()
 }

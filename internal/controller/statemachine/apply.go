@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
@@ -40,61 +39,85 @@ type entryGroup struct {
 	updates      [maxGroupSize]view.Update
 	// executions has a zero value for an entry that admission does not charge.
 	executions [maxGroupSize]admission.Execution
+	// finishBatch is set in the last group of a call of StartApply, and is called after the publication.
+	finishBatch func()
 }
 
-// Apply returns an encoded intent.Result for each entry, or nil for an entry
-// that succeeded at its own index. All entries are published when it returns.
-//
-// Every controller executes every entry on one goroutine, which limits the
-// cluster's write rate. For more than one group, the other two stages
-// therefore run on goroutines of their own. See journal/log-execution.md.
+// Apply is StartApply, except that all entries are published when it returns.
 func (m *Machine) Apply(entries []consensus.Entry) [][]byte {
-	defer m.recordBatch(time.Now())
-	results := make([][]byte, 0, len(entries))
-	first := &m.groups[0]
+	finished := make(chan [][]byte, 1)
+	m.StartApply(entries, func(results [][]byte) { finished <- results })
+	return <-finished
+}
+
+// StartApply implements consensus.PipelinedMachine. finish follows the publication, and gets an
+// encoded intent.Result for each entry, or nil for an entry that succeeded at its own index.
+//
+// Every controller executes every entry on one goroutine, which limits the cluster's write rate. For more than
+// one group, the other two stages therefore run on goroutines of their own, and the next call executes while
+// this one waits for the session server. See journal/log-execution.md and journal/ten-times-nalora.md.
+func (m *Machine) StartApply(entries []consensus.Entry, finish func(results [][]byte)) {
+	startedAt, results := time.Now(), make([][]byte, 0, len(entries))
 	m.mutex.Lock()
 	targets, sessionServer := m.state.GetTargets(), m.observers.SessionServer
 	m.mutex.Unlock()
-	if sessionServer != nil {
-		defer func(startedAt time.Time) { sessionServer.RecordBatch(time.Since(startedAt)) }(time.Now())
+	finishBatch := func() {
+		m.recordBatch(startedAt)
+		if sessionServer != nil {
+			sessionServer.RecordBatch(time.Since(startedAt))
+		}
+		finish(results)
 	}
 	firstEntries, laterEntries := splitGroup(entries)
-	if len(laterEntries) == 0 {
-		results = m.executeGroup(first.prepareEntries(firstEntries, targets), results)
-		m.publishGroups([]*entryGroup{first})
-		return results
+	group := <-m.unusedGroups
+	if len(laterEntries) == 0 && m.unpublishedBatchCount.Load() == 0 {
+		results = m.executeGroup(group.prepareEntries(firstEntries, targets), results)
+		m.publishGroups([]*entryGroup{group})
+		m.unusedGroups <- group
+		finishBatch()
+		return
 	}
-	unused, prepared, executed := make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth)
-	for position := 1; position < pipelineDepth; position++ {
-		unused <- &m.groups[position]
-	}
-	var stages sync.WaitGroup
-	stages.Go(func() {
-		defer close(prepared)
-		for chunk := range splitGroups(laterEntries) {
-			prepared <- (<-unused).prepareEntries(chunk, targets)
-		}
-	})
-	stages.Go(func() {
-		for group := range executed {
-			// The session server's lock is contended, so one acquisition serves all groups that are waiting.
-			groups := []*entryGroup{group}
-			for range min(len(executed), maxPublishedGroups-1) {
-				groups = append(groups, <-executed)
+	if len(laterEntries) > 0 {
+		go func() {
+			for chunk := range splitGroups(laterEntries) {
+				m.preparedGroups <- (<-m.unusedGroups).prepareEntries(chunk, targets)
 			}
-			m.publishGroups(groups)
-			for _, published := range groups {
-				unused <- published
+		}()
+	}
+	if m.unpublishedBatchCount.Add(1) == 1 {
+		go m.runPublisher()
+	}
+	for group.prepareEntries(firstEntries, targets); ; group = <-m.preparedGroups {
+		if results = m.executeGroup(group, results); len(results) == len(entries) {
+			group.finishBatch = finishBatch
+			m.executedGroups <- group
+			return
+		}
+		m.executedGroups <- group
+	}
+}
+
+// runPublisher returns when it has decremented unpublishedBatchCount to 0.
+func (m *Machine) runPublisher() {
+	for {
+		// The session server's lock is contended, so one acquisition serves all groups that are waiting.
+		groups := []*entryGroup{<-m.executedGroups}
+		for range min(len(m.executedGroups), maxPublishedGroups-1) {
+			groups = append(groups, <-m.executedGroups)
+		}
+		m.publishGroups(groups)
+		for _, group := range groups {
+			finishBatch := group.finishBatch
+			group.finishBatch = nil
+			m.unusedGroups <- group
+			if finishBatch == nil {
+				continue
+			}
+			if finishBatch(); m.unpublishedBatchCount.Add(-1) == 0 {
+				return
 			}
 		}
-	})
-	for group := first.prepareEntries(firstEntries, targets); group != nil; group = <-prepared {
-		results = m.executeGroup(group, results)
-		executed <- group
 	}
-	close(executed)
-	stages.Wait()
-	return results
 }
 
 // splitGroup returns the entries of the first group, and the rest.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/view"
@@ -44,5 +45,35 @@ func TestApplyPublishesEveryEntryOfAnyBatchSize(t *testing.T) {
 			require.Equal(t, reference.GetVersion(), version)
 			require.ElementsMatch(t, view.Compute(reference.Snapshot(), hypervisor), records, "batch size %d, %s", batchSize, hypervisor)
 		}
+	}
+}
+
+func TestLaterBatchesExecuteWhileAPublicationIsBlocked(t *testing.T) {
+	sessionServer, unblocked := newTestHub(t), make(chan struct{})
+	machine, reference, generator := New(), intent.NewStateAt(intent.FeatureVersion1), intenttest.NewGeneratorAt(1, intent.FeatureVersion1)
+	machine.Attach(Observers{SessionServer: sessionServer, OnExecutions: func(...admission.Execution) { <-unblocked }})
+
+	batchSizes := []int{4 * maxGroupSize, 1, maxGroupSize + 1, 1, 3}
+	finishedSizes := make(chan int, len(batchSizes))
+	for _, batchSize := range batchSizes {
+		var entries []consensus.Entry
+		for range batchSize {
+			index, command := reference.GetVersion()+1, intent.NewTransactionCommand(generator.GenerateRequest())
+			entries = append(entries, consensus.Entry{Index: index, Command: encodeCommand(t, command)})
+			reference.Apply(index, time.Time{}, command)
+		}
+		machine.StartApply(entries, func(results [][]byte) { finishedSizes <- len(results) })
+	}
+	machine.Inspect(func(snapshot *intent.Snapshot) { require.Equal(t, reference.GetVersion(), snapshot.GetVersion()) })
+	require.Empty(t, finishedSizes)
+
+	close(unblocked)
+	for _, batchSize := range batchSizes {
+		require.Equal(t, batchSize, <-finishedSizes)
+	}
+	for _, hypervisor := range intenttest.ListHypervisors() {
+		version, records := sessionServer.GetRecords(hypervisor)
+		require.Equal(t, reference.GetVersion(), version)
+		require.ElementsMatch(t, view.Compute(reference.Snapshot(), hypervisor), records, hypervisor)
 	}
 }

@@ -29,7 +29,7 @@ type Machine struct {
 	// requestBytes and attemptExpiry are State.EstimateRequestBytes and State.GetAttemptExpiry.
 	requestBytes, attemptExpiry atomic.Int64
 	recordedRequestCount        atomic.Uint32
-	// These sum the durations of the calls of Apply, and their squares.
+	// These sum the durations of the batches of StartApply, and their squares.
 	batchMicroseconds, squaredBatchMicroseconds atomic.Int64
 	incarnationVersion                          atomic.Uint64
 	// savedVersions has the storedDeletions.ConfirmedVersions of the last checkpoint.
@@ -63,10 +63,14 @@ type Machine struct {
 	// applies its log as soon as it starts.
 	observers Observers
 
-	// The buffers of Apply.
-	groups       [pipelineDepth]entryGroup
-	publications []session.Publication
-	executions   []admission.Execution
+	// Each of these has the capacity for all pipelineDepth groups.
+	unusedGroups, preparedGroups, executedGroups chan *entryGroup
+	// unpublishedBatchCount counts the calls of StartApply that runPublisher has yet to finish.
+	unpublishedBatchCount atomic.Int32
+	// These belong to the publish stage.
+	publications     []session.Publication
+	executions       []admission.Execution
+	lastBatchEndedAt time.Time
 }
 
 // Observers receive the effects of the log. Only SessionServer is required, and the functions must not block.
@@ -82,6 +86,10 @@ type Observers struct {
 func New() *Machine {
 	// A cluster at a later feature version has a checkpoint or a log entry that says so.
 	m := &Machine{state: intent.NewStateAt(intent.FeatureVersion1), Feed: watch.NewFeed(watch.DefaultRetainedBytes)}
+	m.unusedGroups, m.preparedGroups, m.executedGroups = make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth)
+	for range pipelineDepth {
+		m.unusedGroups <- new(entryGroup)
+	}
 	m.state.SetCommandDecoder(decodeCommand)
 	m.attemptExpiry.Store(m.state.GetAttemptExpiry())
 	m.publishSettings()
@@ -98,8 +106,11 @@ func (m *Machine) Attach(observers Observers) {
 	}
 }
 
+// recordBatch counts time in which batches overlap only once.
 func (m *Machine) recordBatch(startedAt time.Time) {
-	microseconds := time.Since(startedAt).Microseconds()
+	now := time.Now()
+	microseconds := min(now.Sub(startedAt), now.Sub(m.lastBatchEndedAt)).Microseconds()
+	m.lastBatchEndedAt = now
 	m.batchMicroseconds.Add(microseconds)
 	m.squaredBatchMicroseconds.Add(microseconds * microseconds)
 }
