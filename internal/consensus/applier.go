@@ -80,6 +80,12 @@ func (a *applier) run() (err error) {
 			panic(value)
 		}
 	}()
+	if ready := a.config.StateMachineReady; ready != nil {
+		select {
+		case <-ready:
+		case <-a.ctx.Done():
+		}
+	}
 	a.thresholdFactor = 1 + rand.Float64()/2
 	for tasks := a.tasks.takeAll(a.ctx); tasks != nil; tasks = a.tasks.takeAll(a.ctx) {
 		for len(tasks) > 0 {

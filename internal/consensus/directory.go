@@ -33,8 +33,10 @@ type dataDirectory struct {
 	disk        replica.Disk
 	// unselectedIncrements has all intact increments, from load until selectIncrements.
 	unselectedIncrements map[uint64]checkpoint.Increment
-	// first is for the first restore of the process.
-	first firstRestore
+	// first is for the first restore of the process. If machine is not nil, earlyRestore guesses it while the log is opened.
+	first        restorePoint
+	machine      IncrementalMachine
+	earlyRestore *preparedRestore
 }
 
 func isDiskFull(err error) bool {
@@ -42,8 +44,8 @@ func isDiskFull(err error) bool {
 }
 
 // openDataDirectory opens or creates path. If that fails with an error for which shouldReplace
-// holds, the content moves to a subdirectory and the result is empty. shouldReplace may be nil.
-func openDataDirectory(path string, options logstore.Options, shouldReplace func(error) bool) (*dataDirectory, error) {
+// holds, the content moves to a subdirectory and the result is empty. shouldReplace and machine may be nil.
+func openDataDirectory(path string, options logstore.Options, shouldReplace func(error) bool, machine IncrementalMachine) (*dataDirectory, error) {
 	fileSystem := options.FileSystem
 	if err := durable.CreateDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
@@ -52,17 +54,19 @@ func openDataDirectory(path string, options logstore.Options, shouldReplace func
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s, which a running controller may hold: %w", path, err)
 	}
-	directory := &dataDirectory{path: path, options: options, lock: lock}
+	directory := &dataDirectory{path: path, options: options, lock: lock, machine: machine}
 	err = directory.load()
 	if err == nil && shouldReplace != nil && directory.disk.State.IsDiverged {
 		err = errors.Join(fmt.Errorf("%w: the log has diverged from the cluster's", schema.ErrCorrupt), directory.log.Close())
 	}
 	if err != nil && shouldReplace != nil && shouldReplace(err) {
+		directory.takeEarlyRestore()
 		if err = directory.quarantine(err); err == nil {
 			err = directory.load()
 		}
 	}
 	if err != nil {
+		directory.takeEarlyRestore()
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", path, err), lock.Close())
 	}
 	return directory, nil
@@ -77,16 +81,19 @@ func (d *dataDirectory) load() (err error) {
 	}
 	// The log, the checkpoint and the increments each take about a second to read at ten times the reference size.
 	var readers sync.WaitGroup
-	var verifiedIndex uint64
-	readers.Go(func() { verifiedIndex = d.checkpoints.VerifyLatest() })
-	readers.Go(d.readIncrements)
+	var verificationErr error
+	latestIndex := d.checkpoints.FindLatest()
+	readers.Go(func() { _, verificationErr = d.checkpoints.Read(latestIndex, nil) })
+	readers.Go(func() { d.readIncrements(latestIndex) })
 	d.log, d.disk, err = logstore.Open(fileSystem.PathJoin(d.path, logDirectoryName), d.options)
 	readers.Wait()
 	if err != nil {
 		return err
 	}
-	d.first = firstRestore{checkpointIndex: d.disk.State.CheckpointIndex}
-	if index := d.disk.State.CheckpointIndex; index > 0 && index != verifiedIndex {
+	if verificationErr != nil {
+		d.takeEarlyRestore() // It may have read other bytes than a later verification does.
+	}
+	if index := d.disk.State.CheckpointIndex; index > 0 && (index != latestIndex || verificationErr != nil) {
 		_, err = d.checkpoints.Read(index, nil)
 	} else if d.disk.State.Sequence == 0 {
 		err = logstore.CheckAbsence(fileSystem, checkpointDirectory, "the log", ".checkpoint")
@@ -106,4 +113,7 @@ func (d *dataDirectory) quarantine(cause error) error {
 	return nil
 }
 
-func (d *dataDirectory) close() error { return errors.Join(d.log.Close(), d.lock.Close()) }
+func (d *dataDirectory) close() error {
+	d.takeEarlyRestore()
+	return errors.Join(d.log.Close(), d.lock.Close())
+}

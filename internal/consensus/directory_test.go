@@ -65,7 +65,7 @@ func TestDirectoryWithDataIsNeverTakenForEmpty(t *testing.T) {
 			require.ErrorIs(t, Create(path, c.getCreateOptions(member)), ErrCorrupt)
 			require.Subset(t, readDataFiles(t, path), expected)
 
-			directory, err := openDataDirectory(path, logstore.Options{FileSystem: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}, func(err error) bool { return errors.Is(err, ErrCorrupt) })
+			directory, err := openDataDirectory(path, logstore.Options{FileSystem: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}}, func(err error) bool { return errors.Is(err, ErrCorrupt) }, nil)
 			require.NoError(t, err)
 			require.NoError(t, directory.close())
 			quarantined, err := filepath.Glob(filepath.Join(path, "corrupt-*"))

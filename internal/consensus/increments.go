@@ -17,64 +17,119 @@ type IncrementalMachine interface {
 	StateMachine
 	// TakeIncrement returns at once the effect of the entries since its last call or the last restore, or nil if that is not known.
 	TakeIncrement() io.WriterTo
-	// RestoreIncrements is Restore for a checkpoint and the consecutive increments that lead from it to index.
-	RestoreIncrements(index uint64, checkpoint io.Reader, increments [][]byte) error
+	// PrepareRestore reads a checkpoint and the consecutive increments that lead from it to index. It changes nothing, and may run
+	// on any goroutine. The checksum of checkpoint may be unverified, but is verified before install, which completes a Restore.
+	PrepareRestore(index uint64, checkpoint io.Reader, increments [][]byte) (install func(), err error)
 }
 
-// firstRestore is the verified state from which a process starts.
-type firstRestore struct {
-	checkpointIndex uint64
-	increments      [][]byte
+// restorePoint is a checkpoint, and the consecutive increments that lead from it to index.
+type restorePoint struct {
+	checkpointIndex, index uint64
+	// startIndexes has the index at which each of increments starts.
+	startIndexes []uint64
+	increments   [][]byte
 }
 
-func (d *dataDirectory) readIncrements() {
+// findRestorePoint follows increments from checkpointIndex, up to the first whose end is not isUsable.
+func findRestorePoint(checkpointIndex uint64, increments map[uint64]checkpoint.Increment, isUsable func(schema.Position) bool) restorePoint {
+	point := restorePoint{checkpointIndex: checkpointIndex, index: checkpointIndex}
+	for point.index > 0 {
+		next, found := increments[point.index]
+		if !found || !isUsable(schema.Position{Term: next.Term, Index: next.Index}) {
+			break
+		}
+		point.startIndexes, point.increments, point.index = append(point.startIndexes, point.index), append(point.increments, next.Payload), next.Index
+	}
+	return point
+}
+
+// preparedRestore is a call of IncrementalMachine.PrepareRestore. Its other fields are valid once done is closed.
+type preparedRestore struct {
+	checkpointIndex, index uint64
+	done                   chan struct{}
+	install                func()
+	checkpointSize         int64
+	err                    error
+}
+
+func startRestore(machine IncrementalMachine, checkpoints *checkpoint.Store, point restorePoint) *preparedRestore {
+	restore := &preparedRestore{checkpointIndex: point.checkpointIndex, index: point.index, done: make(chan struct{}), install: func() {}}
+	go func() {
+		defer close(restore.done)
+		defer convertPanic(&restore.err)
+		restore.checkpointSize, restore.err = checkpoints.ReadUnverified(point.checkpointIndex, func(payload io.Reader) (err error) {
+			restore.install, err = machine.PrepareRestore(point.index, payload, point.increments)
+			return err
+		})
+	}()
+	return restore
+}
+
+// readIncrements also starts to restore the latest checkpoint with all of them, which the log nearly always confirms.
+func (d *dataDirectory) readIncrements(latestCheckpointIndex uint64) {
 	var err error
 	if d.unselectedIncrements, err = d.checkpoints.ReadIncrements(); err != nil {
 		d.options.Logger.Warn("cannot read an increment; the log is replayed instead", "error", err)
 	}
+	if d.machine != nil && latestCheckpointIndex > 0 {
+		point := findRestorePoint(latestCheckpointIndex, d.unselectedIncrements, func(schema.Position) bool { return true })
+		d.earlyRestore = startRestore(d.machine, d.checkpoints, point)
+	}
+}
+
+// takeEarlyRestore waits for the restore that readIncrements has started, and returns it or nil.
+func (d *dataDirectory) takeEarlyRestore() (restore *preparedRestore) {
+	if restore, d.earlyRestore = d.earlyRestore, nil; restore != nil {
+		<-restore.done
+	}
+	return restore
 }
 
 // selectIncrements keeps the increments that lead from the checkpoint to a committed entry of the log, and removes the other files.
 // An entry is applied before it is synced here, so an increment can be ahead of the log.
 func (d *dataDirectory) selectIncrements() {
-	increments := d.unselectedIncrements
-	d.unselectedIncrements = nil
-	var previousIndexes []uint64
-	for index := d.disk.State.CheckpointIndex; index > 0; {
-		next, found := increments[index]
-		if !found || next.Index > d.disk.State.CommitIndex || !d.disk.Log.HasEntry(schema.Position{Term: next.Term, Index: next.Index}) {
-			break
-		}
-		previousIndexes, d.first.increments = append(previousIndexes, index), append(d.first.increments, next.Payload)
-		index, d.disk.IncrementIndex = next.Index, next.Index
+	d.first = findRestorePoint(d.disk.State.CheckpointIndex, d.unselectedIncrements, func(end schema.Position) bool {
+		return end.Index <= d.disk.State.CommitIndex && d.disk.Log.HasEntry(end)
+	})
+	if d.unselectedIncrements = nil; len(d.first.increments) > 0 {
+		d.disk.IncrementIndex = d.first.index
 	}
-	if err := d.checkpoints.RetainIncrements(previousIndexes); err != nil {
+	if err := d.checkpoints.RetainIncrements(d.first.startIndexes); err != nil {
 		d.options.Logger.Error("cannot remove an obsolete increment", "error", err)
 	}
 }
 
+// restoreFirstState is for the verified point from which the process starts.
+func (a *applier) restoreFirstState(machine IncrementalMachine, point restorePoint) (checkpointSize int64, err error) {
+	restore := a.directory.takeEarlyRestore()
+	if restore == nil || restore.err != nil || restore.checkpointIndex != point.checkpointIndex || restore.index != point.index {
+		restore = startRestore(machine, a.directory.checkpoints, point)
+		<-restore.done
+	}
+	if restore.err == nil {
+		restore.install()
+	}
+	return restore.checkpointSize, restore.err
+}
+
 // restoreState loads the state at index, which is that of a checkpoint or the replica.Disk.IncrementIndex of the start.
 func (a *applier) restoreState(index uint64) (checkpointSize int64, err error) {
-	first, checkpointIndex, read := a.directory.first, index, a.directory.checkpoints.Read
-	if a.directory.first = (firstRestore{}); first.checkpointIndex != 0 {
-		checkpointIndex, read = first.checkpointIndex, a.directory.checkpoints.ReadUnverified
+	startedAt, point := time.Now(), a.directory.first
+	a.directory.first = restorePoint{}
+	if machine := a.directory.machine; machine != nil && point.index == index {
+		checkpointSize, err = a.restoreFirstState(machine, point)
+	} else {
+		a.directory.takeEarlyRestore()
+		point = restorePoint{checkpointIndex: index}
+		checkpointSize, err = a.directory.checkpoints.Read(index, func(payload io.Reader) error { return a.config.StateMachine.Restore(index, payload) })
 	}
-	increments := first.increments
-	restore := func(payload io.Reader) error { return a.config.StateMachine.Restore(index, payload) }
-	if len(increments) > 0 {
-		restore = func(payload io.Reader) error {
-			return a.config.StateMachine.(IncrementalMachine).RestoreIncrements(index, payload, increments)
-		}
-	}
-	startedAt := time.Now()
-	checkpointSize, err = read(checkpointIndex, restore)
 	if err == nil && checkpointSize > 0 {
-		a.config.Logger.Info("restored a checkpoint", "index", checkpointIndex, "increments", len(increments), "last_index", index, "duration", time.Since(startedAt))
+		a.config.Logger.Info("restored a checkpoint", "index", point.checkpointIndex, "increments", len(point.increments), "last_index", index, "duration", time.Since(startedAt))
 	}
 	a.incrementIndex, a.incrementApplyDuration = index, 0
 	// The increments count as a part of the log since the checkpoint, or frequent restarts would let both grow without end.
 	a.logBytes, a.applyDuration = 0, 0
-	for _, increment := range increments {
+	for _, increment := range point.increments {
 		a.logBytes += int64(len(increment))
 	}
 	return checkpointSize, err

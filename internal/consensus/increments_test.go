@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
@@ -25,6 +27,7 @@ type incrementalList struct {
 	storedCount int
 	// restoredIncrementCount and appliedCount count from the start. listMachine.mutex guards them.
 	restoredIncrementCount, appliedCount int
+	preparationCount                     atomic.Int32
 }
 
 func (m *incrementalList) Apply(entries []Entry) [][]byte {
@@ -45,10 +48,16 @@ func (m *incrementalList) TakeIncrement() io.WriterTo {
 }
 
 func (m *incrementalList) Restore(index uint64, reader io.Reader) error {
-	return m.RestoreIncrements(index, reader, nil)
+	return m.restoreIncrements(index, reader, nil)
 }
 
-func (m *incrementalList) RestoreIncrements(index uint64, reader io.Reader, increments [][]byte) error {
+func (m *incrementalList) PrepareRestore(index uint64, reader io.Reader, increments [][]byte) (install func(), err error) {
+	m.preparationCount.Add(1)
+	payload, err := io.ReadAll(reader)
+	return func() { assert.NoError(m.t, m.restoreIncrements(index, bytes.NewReader(payload), increments)) }, err
+}
+
+func (m *incrementalList) restoreIncrements(index uint64, reader io.Reader, increments [][]byte) error {
 	err := m.listMachine.Restore(index, reader)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -134,7 +143,7 @@ func TestIncrementsBeyondTheLogAreRemoved(t *testing.T) {
 	require.Greater(t, len(listIncrements(t, member)), len(earlierPaths)+2)
 
 	restoreLog()
-	directory, err := openDataDirectory(member.config.DataDirectory, logstore.Options{FileSystem: vfs.Default, Logger: slog.Default(), OnFailure: func(err error) { t.Error(err) }}, nil)
+	directory, err := openDataDirectory(member.config.DataDirectory, logstore.Options{FileSystem: vfs.Default, Logger: slog.Default(), OnFailure: func(err error) { t.Error(err) }}, nil, nil)
 	require.NoError(t, err)
 	defer directory.close()
 	directory.selectIncrements()
@@ -169,4 +178,20 @@ func TestMemberThatNeedsACheckpointGetsAFreshOne(t *testing.T) {
 	absent.start()
 	c.checkConvergence()
 	require.GreaterOrEqual(t, absent.GetStatus().CheckpointIndex, before.LastIndex)
+}
+
+func TestRestoreIsPreparedOnceBeforeTheNodeChangesTheStateMachine(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	c, member := newClusterWithIncrements(t, true)
+	ready := make(chan struct{})
+	member.config.StateMachineReady = ready
+	machine := startIncremental(member)
+	waitUntil(t, "the restore is prepared", func() bool { return machine.preparationCount.Load() == 1 })
+	time.Sleep(time.Second)
+	require.Empty(t, machine.getCommands())
+	close(ready)
+	c.checkConvergence()
+	require.EqualValues(t, 1, machine.preparationCount.Load())
 }

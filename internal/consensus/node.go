@@ -138,7 +138,8 @@ func Start(config Config) (*Node, error) {
 
 func (n *Node) openStorage() (*replica.Record, error) {
 	options := logstore.Options{FileSystem: n.config.FileSystem, Logger: n.config.Logger, OnFailure: n.fail}
-	directory, err := openDataDirectory(n.config.DataDirectory, options, n.shouldReplaceDirectory)
+	machine, _ := n.config.StateMachine.(IncrementalMachine)
+	directory, err := openDataDirectory(n.config.DataDirectory, options, n.shouldReplaceDirectory, machine)
 	if err != nil {
 		return nil, err
 	}

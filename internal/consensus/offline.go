@@ -103,7 +103,7 @@ func rewriteDataDirectory(path, recordDirectory string, buildWrite func(*dataDir
 		FileSystem: vfs.Default,
 		Logger:     slog.Default(),
 		OnFailure:  func(err error) { slog.Error("log store failed", "error", err) },
-	}, nil)
+	}, nil, nil)
 	if err != nil {
 		return err
 	}

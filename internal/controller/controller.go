@@ -93,7 +93,7 @@ func runOnce(ctx context.Context, config Config) error {
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
 		Egress: egressScheduler, ObserveSync: c.metrics.ObserveSync,
-		StateMachine: c.machine, Logger: config.Logger, DialerAdapter: network.AdaptDialer,
+		StateMachine: c.machine, StateMachineReady: isAssembled, Logger: config.Logger, DialerAdapter: network.AdaptDialer,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown, ResumeOnReceipts: config.ResumeOnReceipts,
 		IsFeatureVersion5: func() bool { return c.machine.GetSettings().GetFeatureVersion() >= intent.FeatureVersion5 },

@@ -112,6 +112,18 @@ type checkpointReader struct {
 // nothing beyond it. Unless source fails, an error wraps ErrCorruptCheckpoint
 // or ErrUnsupported. It advances the state by increments, which are consecutive encodings of an Increment.
 func ReadCheckpoint(source io.Reader, increments ...[]byte) (*State, error) {
+	state, err := ReadCheckpointWithoutUsage(source, increments...)
+	if err == nil {
+		state.BuildUsage()
+	}
+	return state, err
+}
+
+// BuildUsage completes the result of ReadCheckpointWithoutUsage. It may run beside readers of an earlier snapshot.
+func (s *State) BuildUsage() { s.current.rebuildUsage() }
+
+// ReadCheckpointWithoutUsage is ReadCheckpoint, except that the state executes no command before BuildUsage.
+func ReadCheckpointWithoutUsage(source io.Reader, increments ...[]byte) (*State, error) {
 	merged, err := mergeIncrements(increments)
 	if err != nil {
 		return nil, err
@@ -145,7 +157,6 @@ func ReadCheckpoint(source io.Reader, increments ...[]byte) (*State, error) {
 		appendWrites(table, merged.tables[table].Len())
 		state.current.tables[table] = pagetree.Join(runs[table])
 	}
-	state.current.rebuildUsage()
 	return state, nil
 }
 

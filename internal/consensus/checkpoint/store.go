@@ -118,21 +118,18 @@ func (s *Store) Read(index uint64, restore func(io.Reader) error) (size int64, e
 	return s.readPayload(index, true, restore)
 }
 
-// ReadUnverified is Read for a checkpoint that has just been verified.
+// ReadUnverified is Read for a checkpoint that another call verifies.
 func (s *Store) ReadUnverified(index uint64, restore func(io.Reader) error) (size int64, err error) {
 	return s.readPayload(index, false, restore)
 }
 
-// VerifyLatest returns the highest index of any checkpoint, or 0 if there is none or Read fails on it.
-func (s *Store) VerifyLatest() (latestIndex uint64) {
+// FindLatest returns the highest index of any checkpoint, or 0 if there is none.
+func (s *Store) FindLatest() (latestIndex uint64) {
 	names, _ := s.fileSystem.List(s.directory) // The caller's Read reports what is wrong.
 	for _, name := range names {
 		if index, isCheckpoint := parseIndex(name, finalSuffix); isCheckpoint {
 			latestIndex = max(latestIndex, index)
 		}
-	}
-	if _, err := s.Read(latestIndex, nil); err != nil {
-		return 0
 	}
 	return latestIndex
 }

@@ -50,7 +50,7 @@ func (f *incrementFixture) applyCommand(command *intent.Command) (index uint64) 
 func (f *incrementFixture) restart() {
 	f.increments = append(f.increments, encodePayload(f.T, f.machine.TakeIncrement()))
 	original, restored := f.machine, New()
-	require.NoError(f, restored.RestoreIncrements(original.state.GetVersion(), bytes.NewReader(f.checkpoint), f.increments))
+	require.NoError(f, restoreIncrements(restored, original.state.GetVersion(), bytes.NewReader(f.checkpoint), f.increments))
 	require.True(f, bytes.Equal(encodePayload(f.T, original.state.Peek()), encodePayload(f.T, restored.state.Peek())), "version %d", original.state.GetVersion())
 	require.Equal(f, fmt.Sprint(original.Removals.ExportDeletions()), fmt.Sprint(restored.Removals.ExportDeletions()))
 	f.machine = restored
@@ -117,6 +117,14 @@ func TestRestoreRejectsATruncatedIncrement(t *testing.T) {
 	index := f.applyCommand(intent.NewTransactionCommand(intenttest.NewAliasRequest()))
 	increment := encodePayload(t, f.machine.TakeIncrement())
 	for length := range increment {
-		require.Error(t, New().RestoreIncrements(index, bytes.NewReader(f.checkpoint), [][]byte{increment[:length]}), "length %d", length)
+		require.Error(t, restoreIncrements(New(), index, bytes.NewReader(f.checkpoint), [][]byte{increment[:length]}), "length %d", length)
 	}
+}
+
+func restoreIncrements(machine *Machine, index uint64, checkpoint io.Reader, increments [][]byte) error {
+	install, err := machine.PrepareRestore(index, checkpoint, increments)
+	if err == nil {
+		install()
+	}
+	return err
 }

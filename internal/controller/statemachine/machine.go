@@ -3,8 +3,6 @@
 package statemachine
 
 import (
-	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,7 +100,8 @@ func (m *Machine) Attach(observers Observers) {
 	defer m.mutex.Unlock()
 	m.observers = observers
 	if m.state.GetVersion() > 0 {
-		m.publishState()
+		defer m.state.ReleaseSnapshot()
+		m.publishState(view.DeriveState(m.state.ShareSnapshot()))
 	}
 }
 
@@ -142,71 +141,12 @@ func (m *Machine) advanceHistory(entry consensus.Entry) {
 	}
 }
 
-func (m *Machine) publishState() {
+// publishState takes the views of m.state. The caller holds mutex.
+func (m *Machine) publishState(views *view.State) {
 	m.history.Store(m.state.Peek().GetHistory())
 	m.publishSettings()
 	if m.observers.SessionServer != nil {
 		m.Removals.Reset(m.state.GetVersion(), m.state.Peek().ScanMasteredHypervisors())
-		defer m.state.ReleaseSnapshot()
-		m.observers.SessionServer.Reset(m.state.GetVersion(), view.DeriveState(m.state.ShareSnapshot()))
+		m.observers.SessionServer.Reset(m.state.GetVersion(), views)
 	}
-}
-
-// Checkpoint is ShareSnapshot, with a checkpointTrailer.
-func (m *Machine) Checkpoint() (payload io.WriterTo, release func()) {
-	snapshot, release := m.ShareSnapshot()
-	trailer := m.newTrailer(false)
-	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
-	return &checkpointPayload{snapshot, trailer}, release
-}
-
-// Restore replaces the intent with the checkpoint at index, and ends all sessions.
-func (m *Machine) Restore(index uint64, reader io.Reader) error {
-	return m.RestoreIncrements(index, reader, nil)
-}
-
-// RestoreIncrements implements consensus.IncrementalMachine.
-func (m *Machine) RestoreIncrements(index uint64, reader io.Reader, payloads [][]byte) (err error) {
-	increments, writes := make([]storedIncrement, len(payloads)), make([][]byte, len(payloads))
-	for position, payload := range payloads {
-		if increments[position], err = splitIncrement(payload); err != nil {
-			return err
-		}
-		writes[position] = increments[position].writes
-	}
-	state, err := intent.ReadCheckpoint(reader, writes...)
-	if err != nil {
-		return err
-	}
-	if state.GetVersion() > index {
-		return fmt.Errorf("the checkpoint at index %d holds intent version %d", index, state.GetVersion())
-	}
-	state.SetCommandDecoder(decodeCommand)
-	state.Apply(index, time.Time{}, nil) // A new incarnation may start above the version of its checkpoint.
-	state.TakeIncrement()                // The next increment starts from the stored tables, so it has the writes of readTrailer.
-	trailer, err := readTrailer(reader, increments, state)
-	if err != nil {
-		return err
-	}
-	defer m.Pins.Clear() // It follows the unlock.
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.state, m.incrementVersion = state, index
-	m.Removals.ImportDeletions(view.DeletionHistory{Horizon: trailer.Deletions.Horizon, Keys: trailer.Deletions.Keys, Versions: trailer.Deletions.Versions})
-	for hypervisor, version := range trailer.Deletions.ConfirmedVersions {
-		m.Switches.ConfirmVersion(version, hypervisor)
-	}
-	m.AuditTrail.Import(trailer.AuditRecords)
-	m.savedVersions.Store(trailer.Deletions.ConfirmedVersions)
-	m.incarnationVersion.Store(trailer.IncarnationVersion)
-	m.attemptExpiry.Store(state.GetAttemptExpiry())
-	// These only read the tables, and take one core each.
-	var builders sync.WaitGroup
-	defer state.ReleaseSnapshot()
-	defer builders.Wait()
-	shared := state.ShareSnapshot()
-	builders.Go(func() { m.Feed.Reset(shared) })
-	builders.Go(state.BuildRequestIndex)
-	m.publishState()
-	return nil
 }

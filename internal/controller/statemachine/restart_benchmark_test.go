@@ -57,7 +57,7 @@ func BenchmarkRestart(b *testing.B) {
 	measurePhase(b, "restore", 1, func() { require.NoError(b, log.machine.Restore(checkpointIndex, bytes.NewReader(checkpoint.Bytes()))) })
 	log.machine = newBenchmarkMachine(b)
 	measurePhase(b, "with-increments", 1, func() {
-		require.NoError(b, log.machine.RestoreIncrements(replayed[0].Index-1, &checkpoint, increments))
+		require.NoError(b, restoreIncrements(log.machine, replayed[0].Index-1, &checkpoint, increments))
 	})
 	measurePhase(b, "replay", len(replayed), func() { log.applyEntries(b, replayed, 500) })
 }
