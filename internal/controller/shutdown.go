@@ -30,7 +30,7 @@ const (
 // serving meanwhile.
 func (c *controller) handOver(ctx context.Context) {
 	c.stopping.Store(true)
-	c.logger.Info("handing over before shutdown", "agents", c.sessionServer.GetStatistics().Sessions)
+	c.logger.Info("handing over before shutdown", "agents", c.sessionServer.GetSessionCount())
 	c.resignLeadership(ctx)
 	c.handOverAgents(ctx)
 	checkpointContext, cancel := context.WithTimeout(ctx, finalCheckpointTimeout)
@@ -85,7 +85,7 @@ func (c *controller) handOverAgents(ctx context.Context) {
 		}
 	})
 	if c.sessionServer.Drain(ctx) != nil {
-		c.logger.Warn("stopping with agents that found no other master", "agents", c.sessionServer.GetStatistics().Sessions)
+		c.logger.Warn("stopping with agents that found no other master", "agents", c.sessionServer.GetSessionCount())
 	}
 }
 

@@ -50,7 +50,7 @@ func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
 		Current:      replicaLag.CurrentFor > 0,
 		StalenessMs:  convertToMilliseconds(min(replicaLag.Staleness, time.Since(c.startedAt))),
 		CurrentForMs: convertToMilliseconds(replicaLag.CurrentFor),
-		SessionCount: uint32(c.sessionServer.GetStatistics().Sessions),
+		SessionCount: uint32(c.sessionServer.GetSessionCount()),
 		Ready:        c.checkReady(node) == nil,
 		Draining:     c.stopping.Load() || c.machine.GetSettings().GetController(c.config.Name).Drained,
 		BuildVersion: buildinfo.GetVersion(), StartedAt: timestamppb.New(c.startedAt),

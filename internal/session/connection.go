@@ -308,6 +308,7 @@ func (c *connection) end(refusal *protocol.Refusal) {
 	delete(c.server.acquiring, c.acquireNonce)
 	if c.server.sessions[c.hypervisor] == c {
 		delete(c.server.sessions, c.hypervisor)
+		c.server.sessionCount.Add(-1)
 		c.server.paths.RemoveSession(c.path)
 		c.markChanged()
 	}

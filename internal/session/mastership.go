@@ -183,6 +183,7 @@ func (srv *Server) applyAcquisition(acquisition Acquisition) {
 	delete(srv.acquiring, c.acquireNonce)
 	c.state, c.epoch, c.transferring = stateSnapshot, acquisition.Epoch, true
 	srv.sessions[c.hypervisor] = c
+	srv.sessionCount.Store(int64(len(srv.sessions)))
 	c.markChanged()
 	phasetrace.RecordSwitch(phasetrace.Granted, c.hypervisor, 0)
 	srv.statistics.SessionsStarted++

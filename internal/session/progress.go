@@ -134,6 +134,9 @@ func (srv *Server) GetStatistics() Statistics {
 	return statistics
 }
 
+// GetSessionCount returns Statistics.Sessions. It takes no lock.
+func (srv *Server) GetSessionCount() int { return int(srv.sessionCount.Load()) }
+
 // recordProbe stores a session's report; the next heartbeat echoes its nonce. The caller holds Server.mutex.
 func (c *connection) recordProbe(probe *protocol.Probe) {
 	if !isRoutine(c.probe, probe) {

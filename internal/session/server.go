@@ -136,6 +136,8 @@ type Server struct {
 	outdated       map[string]OutdatedAgent
 	// sessions holds the connections that have the current epoch of their hypervisor.
 	sessions map[string]*connection
+	// sessionCount is its length, for readers without mutex.
+	sessionCount atomic.Int64
 	// changedSessions is the next finalVersions of TakeSessionChanges.
 	changedSessions map[string]uint64
 	// epochs covers the hypervisors of all controllers.
