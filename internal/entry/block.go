@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 )
 
 // Operation is what a block does to its partition.
@@ -100,6 +102,11 @@ func (e *Encoder) closeChunk() {
 
 // GetSize returns the number of bytes added since the last Finish or Flush.
 func (e *Encoder) GetSize() int { return e.closedSize + len(e.open) }
+
+// PrefetchEnd starts loading the memory of the next block.
+func (e *Encoder) PrefetchEnd() {
+	prefetch.Slice(e.open[len(e.open):min(len(e.open)+EncodedSize, cap(e.open))])
+}
 
 // CopyChunk adds a copy of the blocks of chunk.
 func (e *Encoder) CopyChunk(chunk Chunk) {

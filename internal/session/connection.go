@@ -64,8 +64,6 @@ type connection struct {
 	state       state
 	subscriber  *view.Subscriber
 	sentVersion uint64
-	// changedVersion is the last version for which the connection was in sender.changed.
-	changedVersion uint64
 	// job is nil unless the connection is in sender.changes, and scheduledTime is then the earliest release of its changes.
 	job           *job
 	scheduledTime time.Time

@@ -30,7 +30,7 @@ import (
 
 var (
 	masterCount    = flag.Int("masters", 15, "the number of masters among which BenchmarkRegionMaster divides the agents")
-	linkPacketRate = flag.Int("link-packet-rate", 35_000, "the packets per second that the link of BenchmarkRegionMaster carries")
+	linkPacketRate = flag.Int("link-packet-rate", 200_000, "the packets per second that the link of BenchmarkRegionMaster carries")
 )
 
 // masterLoad is the change stream of a workload, as the apply loop publishes it.
@@ -151,7 +151,9 @@ func (f *masterFixture) transmit(now time.Time, size int) time.Time {
 func (f *masterFixture) recordDelta(t testing.TB, payload []byte, arrival time.Time) {
 	const minLargeViewSize = 100_000
 	var delta protocol.Delta
-	require.NoError(t, delta.UnmarshalVT(payload))
+	if err := delta.UnmarshalVT(payload); err != nil {
+		t.Error(err)
+	}
 	if delta.EntryCount < minLargeViewSize || delta.Version == delta.BaseVersion {
 		return
 	}

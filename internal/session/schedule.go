@@ -133,16 +133,15 @@ func (q *changeQueue) getDelay(now time.Time) (delay time.Duration) {
 	return delay
 }
 
-// recordChange is called by the store, at least once for each version that changes c's view, unless the
-// version only extends shared queues that c reads already. The caller holds Server.mutex.
+// recordChange is called by the store, once for each version that changes c's view, unless the
+// version extends a shared queue in which c has unsent changes. The caller holds Server.mutex.
 func (c *connection) recordChange() {
-	s := c.server.sender
-	switch version := c.server.store.GetVersion(); {
+	switch {
 	case c.transferring, c.state != stateStreaming: // The end of the transfer or the snapshot schedules c.
 	case c.subscriber.IsOwnQueueLarge(): // It takes longest to send and to apply, and gains nothing from further changes.
 		c.scheduleUrgently()
-	case c.changedVersion != version:
-		c.changedVersion, s.changed = version, append(s.changed, c)
+	default:
+		c.server.sender.changed = append(c.server.sender.changed, c)
 	}
 }
 

@@ -45,6 +45,9 @@ const (
 	publishWaitFactor  = 4
 )
 
+// minPrefetchedCount is the number of publications from which Publish loads their memory before it takes the lock.
+const minPrefetchedCount = 4
+
 // Config configures a Server.
 type Config struct {
 	Name        string
@@ -229,6 +232,13 @@ type Publication struct {
 // Publish advances the views by consecutive log entries. It takes several at
 // once, so that a replica that is behind does not wait for the lock per entry.
 func (srv *Server) Publish(publications ...Publication) {
+	// Only this method and Reset, which are never concurrent, write srv.store.
+	if len(publications) >= minPrefetchedCount && srv.store != nil {
+		srv.store.PrefetchUpdates(func(yield func(*view.Update) bool) {
+			for index := 0; index < len(publications) && yield(publications[index].Update); index++ {
+			}
+		})
+	}
 	now, holdDuration := srv.lockForPublish()
 	defer srv.mutex.Unlock()
 	for index, publication := range publications {

@@ -18,6 +18,9 @@ type backlog struct {
 	declinesPatches bool
 	// lastKeys is from the subscriber's Inventory.
 	lastKeys map[entry.PartitionID]uint64
+	// patchedSlots has the shared queues from which the snapshot takes the changes after inventoryVersion.
+	patchedSlots     slotSet
+	inventoryVersion uint64
 }
 
 type backlogPartition struct {
@@ -45,12 +48,16 @@ func (u *Subscriber) isDeferred(p *partition) bool {
 	return tracked != nil && tracked.isDeferred
 }
 
-// trackPartition returns the state of p, which is valid until the next call.
-func (u *Subscriber) trackPartition(p *partition) *backlogPartition {
+func (u *Subscriber) getBacklog() *backlog {
 	if u.backlog == nil {
 		u.backlog = &backlog{}
 	}
-	tracked, _ := u.backlog.partitions.Insert([1]uint64{uint64(p.getID())})
+	return u.backlog
+}
+
+// trackPartition returns the state of p, which is valid until the next call.
+func (u *Subscriber) trackPartition(p *partition) *backlogPartition {
+	tracked, _ := u.getBacklog().partitions.Insert([1]uint64{uint64(p.getID())})
 	return tracked
 }
 
@@ -146,7 +153,7 @@ func (s *Store) encodeDeferred(subscriber *Subscriber) (images []image) {
 		if p := s.partitions.get(*index); p.getSize() <= maxCopiedSize {
 			subscriber.queue.Replace(p.getID(), s.collectEntries(p))
 		} else {
-			images = append(images, *s.getImage(*index, subscriber.heldCount > 0))
+			images = append(images, *s.getImage(*index))
 		}
 	})
 	return images

@@ -1,6 +1,9 @@
 package view
 
-import "github.com/nalora-cloud/holdfast/internal/entry"
+import (
+	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
+)
 
 // entryBuffers is the scratch space of one goroutine that changes entries.
 type entryBuffers struct {
@@ -138,7 +141,7 @@ func (s *Store) publishEffect(index partitionIndex, effect *entryEffect) {
 	if isInSharedQueue {
 		return
 	}
-	isImmutable := entry.GetSize(effect.chunks) > maxCopiedSize
+	subscribers := s.changedSubscribers[:0]
 	for _, slot := range s.getViewArena(p).GetSlots(p.views) {
 		if slot.Key == 0 {
 			continue
@@ -148,9 +151,15 @@ func (s *Store) publishEffect(index partitionIndex, effect *entryEffect) {
 			s.deliveryLog.append(passive, sequence, s.version)
 			continue
 		}
-		subscriber := s.subscribers.byIndex[slot.Key]
-		subscriber.queueChange(p, effect.chunks, isImmutable)
-		subscriber.summary.Add(effect.difference)
-		subscriber.notify()
+		subscribers = append(subscribers, s.subscribers.byIndex[slot.Key])
+		prefetch.Lines(subscribers[len(subscribers)-1], 1)
+		s.subscribers.markChanged(slot.Key)
 	}
+	isImmutable, prefetchQueue := entry.GetSize(effect.chunks) > maxCopiedSize, func(subscriber **Subscriber) { (*subscriber).queue.PrefetchEnd() }
+	prefetchStart(subscribers, prefetchQueue)
+	applyWithLookahead(subscribers, prefetchQueue, func(subscriber **Subscriber) {
+		(*subscriber).queueChange(p, effect.chunks, isImmutable)
+		(*subscriber).summary.Add(effect.difference)
+	})
+	s.changedSubscribers = resetScratch(subscribers)
 }

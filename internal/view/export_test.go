@@ -21,7 +21,7 @@ var DeriveConcurrently = deriveConcurrently
 func (s *Store) ForceConcurrency() { s.minConcurrentSize = 0 }
 
 // SetMaxHistorySize replaces the bound of the history.
-func (s *Store) SetMaxHistorySize(size int) { s.history.maxSize = size }
+func (s *Store) SetMaxHistorySize(size int) { s.history.getMaxSize = func(int) int { return size } }
 
 // GetHistorySize returns the number of bytes in the history.
 func (s *Store) GetHistorySize() int { return s.history.size }

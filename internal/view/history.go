@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// historySize covers about 50 s at 2,000 changes/s, and any time without changes. Beyond it a
+	// minHistorySize covers about 50 s at 2,000 changes/s, and any time without changes. Beyond it a
 	// patch saves little over sketches, and its search holds the lock longer: see journal/snapshots.md.
-	historySize = 32 << 20
-	recordSize  = int(unsafe.Sizeof(record{}))
+	minHistorySize = 32 << 20
+	// historySizePerHypervisor keeps that time in a larger fleet, which has more changes.
+	historySizePerHypervisor = 8 << 10
+	recordSize               = int(unsafe.Sizeof(record{}))
 	// segmentLength is the number of records in one allocation. Growing a single
 	// slice would copy 20 MB under the session server's lock at peak load.
 	segmentLength = 512
@@ -63,7 +65,8 @@ type segment struct {
 // history holds the recent changes, in order of their sequence numbers.
 type history struct {
 	disabled bool
-	maxSize  int
+	// getMaxSize returns the bound of size, for a number of hypervisors.
+	getMaxSize func(hypervisorCount int) int
 	// segments[0] contains the record with firstSequence.
 	segments      []segment
 	expired       segment
@@ -74,9 +77,13 @@ type history struct {
 	horizon uint64
 }
 
-// dropOldest drops the records beyond maxSize.
-func (h *history) dropOldest() {
-	for h.size > h.maxSize {
+func getMaxHistorySize(hypervisorCount int) int {
+	return max(minHistorySize, hypervisorCount*historySizePerHypervisor)
+}
+
+// dropOldest drops the records beyond the bound for hypervisorCount.
+func (h *history) dropOldest(hypervisorCount int) {
+	for !h.disabled && h.size > h.getMaxSize(hypervisorCount) {
 		oldest := h.getRecord(0)
 		h.size -= recordSize + int(oldest.payloadSize)
 		h.horizon = oldest.version

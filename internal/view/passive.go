@@ -74,8 +74,8 @@ func (l *deliveryLog) append(view *passiveView, sequence, version uint64) {
 // SubscribePassively follows hypervisor's view from the store's version on, without a snapshot or a queue.
 // Pass the result only to GetChangedVersion, ReplayChanges, Activate and Unsubscribe.
 func (s *Store) SubscribePassively(hypervisor string) *Subscriber {
-	subscriber, l := &Subscriber{shared: &s.shared}, &s.deliveryLog
-	s.subscribers.add(hypervisor, subscriber)
+	subscriber, l := &Subscriber{}, &s.deliveryLog
+	s.addSubscriber(hypervisor, subscriber)
 	l.views = append(l.views, make([]passiveView, len(s.subscribers.byIndex)-len(l.views))...)
 	view := &l.views[subscriber.index]
 	*view = passiveView{startVersion: s.version, isPassive: true}
@@ -104,7 +104,7 @@ func (s *Store) ReplayChanges(subscriber *Subscriber, baseVersion uint64, maxSiz
 	replayed := &s.deliveryLog.replayed
 	replayed.index, replayed.sharedSlots, replayed.shared = subscriber.index, subscriber.sharedSlots, &s.shared
 	if !s.queueDeliveries(replayed, baseVersion, maxSize) || replayed.GetQueuedSize() > maxSize {
-		*replayed = Subscriber{}
+		*replayed, *subscriber.getUnreadSlots() = Subscriber{}, 0
 		return Changes{}, false
 	}
 	return s.TakeChanges(replayed, buffer), true
@@ -119,7 +119,7 @@ func (s *Store) Activate(subscriber *Subscriber, baseVersion uint64, maxSize int
 	subscriber.notify, subscriber.heldCount = notify, uint32(s.shared.addSummaries(subscriber.summary, subscriber.sharedSlots).Count)
 	s.deliveryLog.views[subscriber.index] = passiveView{}
 	for slot := range subscriber.sharedSlots.all {
-		s.shared.queues[slot].addReader(subscriber, slot)
+		s.shared.queues[slot].addReader(subscriber, subscriber.getUnreadSlots().contains(slot))
 	}
 	return true
 }
@@ -135,7 +135,7 @@ func (s *Store) queueDeliveries(target *Subscriber, baseVersion uint64, maxSize 
 	target.summary, target.takenVersion = view.summary, min(baseVersion, s.version)
 	for slot := range target.sharedSlots.all {
 		if s.shared.queues[slot].lastVersion > baseVersion {
-			target.unreadSlots.add(slot)
+			target.getUnreadSlots().add(slot)
 		}
 	}
 	for _, sequence := range slices.Backward(l.sequences) {

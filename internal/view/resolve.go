@@ -1,10 +1,12 @@
 package view
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
+	"github.com/nalora-cloud/holdfast/internal/view/arena"
 )
 
 // Reaching an entry takes up to four dependent cache misses: the directory, the
@@ -150,4 +152,71 @@ func (s *Store) prefetchChild(e *edge) {
 
 func (s *Store) prefetchParent(e *edge) {
 	s.links.PrefetchKey(s.partitions.get(e.child).parents, e.parent)
+}
+
+// PrefetchUpdates loads what Apply will need for updates, which may be nil. Across many updates, more cache misses overlap than
+// within one. It reads only what Apply alone writes, so the goroutine that calls Apply needs no lock for it.
+func (s *Store) PrefetchUpdates(updates iter.Seq[*Update]) {
+	targets := s.prefetchTargets[:0]
+	for update := range updates {
+		if update == nil || len(targets)+update.countItems() > maxPrefetchedItemCount {
+			continue
+		}
+		for _, records := range [...][]entry.Record{update.Removed, update.Added} {
+			for _, changed := range records {
+				targets = append(targets, prefetchTarget{id: changed.Partition, key: changed.Key})
+			}
+		}
+		for _, dependencies := range [...][]Dependency{update.RemovedDependencies, update.AddedDependencies} {
+			for _, changed := range dependencies {
+				targets = append(targets, prefetchTarget{id: changed.Parent, isParent: true}, prefetchTarget{id: changed.Child})
+			}
+		}
+	}
+	for _, target := range targets {
+		s.partitions.prefetchID(target.id)
+	}
+	for position, target := range targets {
+		if index := s.partitions.findIndex(target.id); index != 0 {
+			targets[position].partition = s.partitions.get(index)
+			s.prefetchPartition(index)
+		}
+	}
+	targets = slices.DeleteFunc(targets, func(target prefetchTarget) bool { return target.partition == nil })
+	for _, target := range targets {
+		if target.key != 0 {
+			s.entries.PrefetchAddress(target.partition.entries)
+		} else {
+			s.links.PrefetchAddress(target.getLinks())
+		}
+	}
+	for position, target := range targets {
+		switch {
+		case target.key != 0:
+			s.entries.PrefetchKey(target.partition.entries, target.key)
+		case target.isParent:
+			s.links.PrefetchKey(target.getLinks(), s.partitions.findIndex(targets[min(position+1, len(targets)-1)].id))
+		default:
+			s.links.PrefetchKey(target.getLinks(), s.partitions.findIndex(targets[max(position-1, 0)].id))
+		}
+	}
+	s.prefetchTargets = targets
+}
+
+// maxPrefetchedItemCount keeps the prefetched lines within a core's cache.
+const maxPrefetchedItemCount = 4096
+
+// prefetchTarget is an entry's key in a partition, or one end of an edge. The end isParent precedes the other.
+type prefetchTarget struct {
+	id        entry.PartitionID
+	partition *partition
+	key       uint64
+	isParent  bool
+}
+
+func (t *prefetchTarget) getLinks() arena.Table {
+	if t.isParent {
+		return t.partition.children
+	}
+	return t.partition.parents
 }

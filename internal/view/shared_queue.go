@@ -43,8 +43,9 @@ type sharedQueue struct {
 }
 
 type changeStart struct {
-	version  uint64
-	position int
+	// previousDigest is the low half of the partition's digest before the change.
+	version, previousDigest uint64
+	position                int
 }
 
 type packedRange struct {
@@ -63,7 +64,7 @@ func (q *sharedQueue) appendChange(version uint64, effect *entryEffect) {
 			q.starts = slices.Delete(q.starts, 0, count)
 		}
 	}
-	q.starts, q.lastVersion = append(q.starts, changeStart{version, q.log.GetEnd()}), version
+	q.starts, q.lastVersion = append(q.starts, changeStart{version, effect.previousDigest, q.log.GetEnd()}), version
 	q.log.Append(effect.chunks)
 	q.summary.Add(effect.difference)
 	clear(q.openRanges)
@@ -83,7 +84,7 @@ func (q *sharedQueue) packChangesAfter(baseVersion uint64) (chunks []entry.Chunk
 		return q.lastChunks, true
 	}
 	q.lastChunks, q.lastBaseVersion = q.lastChunks[:0], baseVersion
-	for start, end := q.findPositionAfter(baseVersion), q.log.GetEnd(); start < end; {
+	for start, end := q.findChangeAfter(baseVersion).position, q.log.GetEnd(); start < end; {
 		step := 1 << bits.Len(uint((end-start)/(2*overlapDivisor)))
 		ranges, rangeEnd := &q.openRanges, end
 		if end-start > q.limits.maxRangeLength {
@@ -95,14 +96,23 @@ func (q *sharedQueue) packChangesAfter(baseVersion uint64) (chunks []entry.Chunk
 	return q.lastChunks, true
 }
 
-// findPositionAfter returns the position of the first change after baseVersion. Most readers lack only a few.
-func (q *sharedQueue) findPositionAfter(baseVersion uint64) int {
+// canPatch reports whether the partition had digest at version, and the changes since are known and fewer than its entries. It only reads q.
+func (q *sharedQueue) canPatch(digest, version uint64) bool {
+	if version < q.droppedVersion || version >= q.lastVersion {
+		return false
+	}
+	first := q.findChangeAfter(version)
+	return first.previousDigest == digest && q.log.GetEnd()-first.position <= q.partition.entries.Len()
+}
+
+// findChangeAfter returns the first change after baseVersion, which must precede lastVersion. Most readers lack only a few.
+func (q *sharedQueue) findChangeAfter(baseVersion uint64) changeStart {
 	count := 1
 	for count < len(q.starts) && q.starts[len(q.starts)-count].version > baseVersion {
 		count *= 2
 	}
 	recent := q.starts[max(0, len(q.starts)-count):]
-	return recent[sort.Search(len(recent), func(index int) bool { return recent[index].version > baseVersion })].position
+	return recent[sort.Search(len(recent), func(index int) bool { return recent[index].version > baseVersion })]
 }
 
 func (q *sharedQueue) packRange(cache *[]packedRange, start, end int) []entry.Chunk {
@@ -119,13 +129,13 @@ func (q *sharedQueue) packRange(cache *[]packedRange, start, end int) []entry.Ch
 	return chunks
 }
 
-// addReader counts subscriber, which is not passive, and for which q is in slot.
-func (q *sharedQueue) addReader(subscriber *Subscriber, slot int) {
+// addReader counts subscriber, which is not passive.
+func (q *sharedQueue) addReader(subscriber *Subscriber, hasUnreadChanges bool) {
 	q.readerCount++
 	for len(q.currentReaders) <= int(subscriber.index/64) {
 		q.currentReaders = append(q.currentReaders, 0)
 	}
-	if !subscriber.unreadSlots.contains(slot) {
+	if !hasUnreadChanges {
 		q.markCurrent(subscriber)
 	}
 }

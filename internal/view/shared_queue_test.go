@@ -118,6 +118,38 @@ func TestCostOfABusyPartitionFallsAsItsSubscribersLag(t *testing.T) {
 	}
 }
 
+func TestReturningAgentsShareThePatchOfABusyPartitionBeyondTheHistory(t *testing.T) {
+	const changeCount = 500
+	root, store := entry.NewPartitionID(entry.PartitionLocalPorts, 1), view.NewStore(1, 0, nil)
+	store.SetMinSharedViewCount(1)
+	store.SetMaxHistorySize(1000)
+	store.Apply(1, &view.Update{AddedRoots: []view.Root{{Hypervisor: "hv-0", Partition: root}}})
+	store.SubscribePassively("hv-0")
+	addEntries := func(count int) {
+		for range count {
+			version := store.GetVersion() + 1
+			store.Apply(version, &view.Update{Added: []entry.Record{{Partition: root, Entry: entry.Entry{Key: version}}}})
+		}
+	}
+	addEntries(10 * changeCount)
+	agents := make([]modelAgent, 20)
+	for index := range agents {
+		agents[index].hypervisor = "hv-0"
+		agents[index].subscribe(store)
+		agents[index].takeSnapshot(t, store)
+	}
+	addEntries(changeCount)
+	for index := range agents {
+		agent := &agents[index]
+		agent.subscribe(store)
+		require.False(t, store.NeedsSketches(agent.subscriber))
+		addEntries(1)
+		agent.takeSnapshot(t, store)
+	}
+	require.Positive(t, store.CountPackedEntries())
+	require.Less(t, store.CountPackedEntries(), 3*changeCount)
+}
+
 // BenchmarkRegionChanges times Apply and TakeChanges on one of 15 masters, which sends to each agent after 1,500 changes.
 func BenchmarkRegionChanges(b *testing.B) {
 	for _, minSharedViewCount := range []int{math.MaxInt, 128} {

@@ -45,7 +45,21 @@ func (s slotSet) all(yield func(slot int) bool) {
 type sharedQueueSet struct {
 	queues [maxSharedQueueCount]*sharedQueue
 	limits sharingLimits
-	width  int
+	// unreadSlots, by Subscriber.index, has the queues with changes that the subscriber has not taken.
+	unreadSlots []slotSet
+	// changedSlots has the queues that the update in progress has changed.
+	changedSlots slotSet
+	width        int
+}
+
+func (u *Subscriber) getUnreadSlots() *slotSet { return &u.shared.unreadSlots[u.index] }
+
+// getBaseVersion returns the version after which the subscriber lacks the changes of the queue in slot.
+func (u *Subscriber) getBaseVersion(slot int) uint64 {
+	if u.backlog != nil && u.backlog.patchedSlots.contains(slot) {
+		return u.backlog.inventoryVersion
+	}
+	return u.takenVersion
 }
 
 // addSummaries returns summary with those of the partitions in slots.
@@ -57,7 +71,7 @@ func (s *sharedQueueSet) addSummaries(summary entry.Summary, slots slotSet) entr
 }
 
 // GetSharedWidth returns the largest number of subscribers that have received one change of the
-// last Apply through a sharedQueue. Apply has not notified those that had an earlier change in it.
+// last Apply through a sharedQueue. Apply has not notified those that had an earlier change in any of its queues.
 func (s *Store) GetSharedWidth() int { return s.shared.width }
 
 // shareEffect reports whether it has passed effect to all subscribers of the partition
@@ -79,18 +93,29 @@ func (s *Store) shareEffect(index partitionIndex, effect *entryEffect) bool {
 	if p.sharedSlot == 0 && !s.openSharedQueue(p, previous) {
 		return false
 	}
-	slot := p.getSharedSlot()
-	q := s.shared.queues[slot]
-	q.appendChange(s.version, effect)
-	for wordIndex, word := range q.currentReaders {
-		for q.currentReaders[wordIndex] = 0; word != 0; word &= word - 1 {
-			subscriber := s.subscribers.byIndex[wordIndex*64+bits.TrailingZeros64(word)]
-			subscriber.unreadSlots.add(slot)
-			subscriber.notify()
-		}
-	}
-	s.shared.width = max(s.shared.width, q.readerCount)
+	s.shared.queues[p.getSharedSlot()].appendChange(s.version, effect)
+	s.shared.changedSlots.add(p.getSharedSlot())
 	return true
+}
+
+// markSharedChanges ends an update. A port's change is in several partitions, and one unread change
+// in any of them has queued the subscriber's delta, so a busy tenant notifies it about once per delta.
+func (s *Store) markSharedChanges() {
+	changedSlots := s.shared.changedSlots
+	for slot := range changedSlots.all {
+		q := s.shared.queues[slot]
+		for wordIndex, word := range q.currentReaders {
+			for q.currentReaders[wordIndex] = 0; word != 0; word &= word - 1 {
+				index := uint32(wordIndex*64 + bits.TrailingZeros64(word))
+				if s.shared.unreadSlots[index]&changedSlots == 0 {
+					s.subscribers.markChanged(index)
+				}
+				s.shared.unreadSlots[index].add(slot)
+			}
+		}
+		s.shared.width = max(s.shared.width, q.readerCount)
+	}
+	s.shared.changedSlots = 0
 }
 
 // findSharedSlot returns a free slot, else that of the queue that has been idle for longest, else -1.
@@ -100,8 +125,9 @@ func (s *Store) findSharedSlot() int {
 		if q == nil {
 			return slot
 		}
-		// The update in progress may have changed the partition, and not published that yet.
-		if distance := s.history.getNextSequence() - q.partition.lastRecord; distance > maxDistance && q.summary == q.partition.getSummary() {
+		// The update in progress may have changed the partition, and not told its subscribers yet.
+		isChanged := s.shared.changedSlots.contains(slot) || q.summary != q.partition.getSummary()
+		if distance := s.history.getNextSequence() - q.partition.lastRecord; distance > maxDistance && !isChanged {
 			found, maxDistance = slot, distance
 		}
 	}
@@ -140,8 +166,8 @@ func (s *Store) closeSharedQueue(slot int) {
 				sequence = s.history.append(record{version: s.version, partition: p.getID(), kind: recordCrossing, previous: q.lastVersion}, nil)
 			}
 			s.deliveryLog.append(passive, sequence, q.lastVersion)
-		} else if subscriber.unreadSlots.contains(slot) {
-			if chunks := subscriber.readSharedQueue(q); len(chunks) > 0 {
+		} else if subscriber.getUnreadSlots().contains(slot) {
+			if chunks := subscriber.readSharedQueue(slot); len(chunks) > 0 {
 				subscriber.queueChange(p, chunks, true)
 			}
 		}
@@ -159,14 +185,17 @@ func (s *Store) joinSharedQueue(subscriber *Subscriber, slot int) {
 		return
 	}
 	subscriber.summary.Subtract(q.summary)
-	q.addReader(subscriber, slot)
+	q.addReader(subscriber, subscriber.getUnreadSlots().contains(slot))
 }
 
 // leaveSharedQueue is the inverse of joinSharedQueue. It discards the unread changes.
 func (s *Store) leaveSharedQueue(subscriber *Subscriber, slot int) {
 	q := s.shared.queues[slot]
 	subscriber.sharedSlots.remove(slot)
-	subscriber.unreadSlots.remove(slot)
+	subscriber.getUnreadSlots().remove(slot)
+	if subscriber.backlog != nil {
+		subscriber.backlog.patchedSlots.remove(slot)
+	}
 	if passive := s.deliveryLog.findView(subscriber.index); passive != nil {
 		passive.summary.Add(q.summary)
 		return
@@ -175,10 +204,11 @@ func (s *Store) leaveSharedQueue(subscriber *Subscriber, slot int) {
 	q.removeReader(subscriber)
 }
 
-// readSharedQueue returns the unread changes of q, or nothing if the subscriber gets the whole partition.
-func (u *Subscriber) readSharedQueue(q *sharedQueue) []entry.Chunk {
+// readSharedQueue returns the unread changes of the queue in slot, or nothing if the subscriber gets the whole partition.
+func (u *Subscriber) readSharedQueue(slot int) []entry.Chunk {
+	q := u.shared.queues[slot]
 	if !u.isDeferred(q.partition) && (u.backlog == nil || !u.backlog.declinesPatches) {
-		if chunks, isComplete := q.packChangesAfter(u.takenVersion); isComplete {
+		if chunks, isComplete := q.packChangesAfter(u.getBaseVersion(slot)); isComplete {
 			return chunks
 		}
 	}
@@ -189,13 +219,12 @@ func (u *Subscriber) readSharedQueue(q *sharedQueue) []entry.Chunk {
 // takeSharedChanges appends the unread changes of subscriber's shared queues to chunks. They follow those of its own queue.
 func (s *Store) takeSharedChanges(subscriber *Subscriber, chunks []entry.Chunk) []entry.Chunk {
 	isPassive := s.deliveryLog.findView(subscriber.index) != nil
-	for slot := range subscriber.unreadSlots.all {
-		q := s.shared.queues[slot]
-		chunks = append(chunks, subscriber.readSharedQueue(q)...)
+	for slot := range subscriber.getUnreadSlots().all {
+		chunks = append(chunks, subscriber.readSharedQueue(slot)...)
 		if !isPassive {
-			q.markCurrent(subscriber)
+			s.shared.queues[slot].markCurrent(subscriber)
 		}
 	}
-	subscriber.unreadSlots, subscriber.takenVersion = 0, s.version
+	*subscriber.getUnreadSlots(), subscriber.takenVersion = 0, s.version
 	return chunks
 }

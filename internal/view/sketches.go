@@ -30,8 +30,8 @@ type Reconciliation struct {
 }
 
 type reconciledPartition struct {
-	image *image
-	// heldDigest is the agent's, and digest is the image's.
+	image image
+	// heldDigest is the agent's, and digest is that of the image with its tail.
 	heldDigest, digest uint64
 	// The agent has no key above lastKey, so its sketch covers only the entries up to that.
 	lastKey uint64
@@ -59,7 +59,7 @@ func (s *Store) StartReconciliation(subscriber *Subscriber, seed entry.Seed) *Re
 		if !isResumed {
 			lastKey = math.MaxUint64
 		}
-		r.partitions[p.getID()] = &reconciledPartition{image: s.getImage(index, false), heldDigest: subscriber.trackPartition(p).digest, digest: p.digestLow, lastKey: lastKey}
+		r.partitions[p.getID()] = &reconciledPartition{image: *s.getImage(index), heldDigest: subscriber.trackPartition(p).digest, digest: p.digestLow, lastKey: lastKey}
 	}
 	return r
 }
@@ -119,7 +119,7 @@ func (r *Reconciliation) ComputePatches(answer *protocol.Sketches) {
 	}
 }
 
-// computePatch returns the blocks that turn the entries in table into those of the image, or nil.
+// computePatch returns the blocks that turn the entries in table into those of the image with its tail, or nil.
 func (r *Reconciliation) computePatch(reconciled *reconciledPartition, table sketch.Table) []entry.Chunk {
 	difference, isDecoded := table.DecodeDifference(r.listFingerprints(reconciled, nil))
 	if !isDecoded {
@@ -145,11 +145,14 @@ func (r *Reconciliation) computePatch(reconciled *reconciledPartition, table ske
 		stale = append(stale, fingerprint[0])
 	}
 	// Equal fingerprints beside different digests mean a collision.
-	if len(missing)+len(stale) == 0 {
+	if len(missing)+len(stale)+len(whole.tail) == 0 {
 		return nil
 	}
 	var encoder entry.Encoder
 	encoder.DeleteFingerprints(whole.id, stale)
 	encoder.Put(whole.id, missing)
+	for _, chunk := range whole.tail {
+		encoder.CopyChunk(chunk)
+	}
 	return encoder.Finish()
 }

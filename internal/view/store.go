@@ -45,6 +45,8 @@ type Store struct {
 	reduced                               []partitionIndex
 	pending, crossed                      []partitionIndex
 	subscriberIndexes, crossedSubscribers []uint32
+	changedSubscribers                    []*Subscriber
+	prefetchTargets                       []prefetchTarget
 	entryBuffers
 	chunks, sharedChunks []entry.Chunk
 	traversals           [shardCount]traversal
@@ -74,7 +76,7 @@ func NewStore(seed entry.Seed, version uint64, state *State) *Store {
 	if state != nil {
 		store.fill(state)
 	}
-	store.history = history{maxSize: historySize, firstSequence: 1, horizon: version}
+	store.history = history{getMaxSize: getMaxHistorySize, firstSequence: 1, horizon: version}
 	return store
 }
 
@@ -84,13 +86,13 @@ func (s *Store) GetVersion() uint64 { return s.version }
 // Apply advances the store to version. The update may be nil.
 func (s *Store) Apply(version uint64, update *Update) {
 	s.version, s.shared.width = version, 0
-	s.history.dropOldest()
+	s.history.dropOldest(len(s.roots))
 	if update == nil {
 		return
 	}
 	s.enteredEntryCount = 0
 	s.resolveUpdate(update)
-	if len(update.Removed)+len(update.Added)+len(update.RemovedDependencies)+len(update.AddedDependencies) >= s.minConcurrentSize {
+	if update.countItems() >= s.minConcurrentSize {
 		s.applyConcurrently(update)
 	} else {
 		applyWithLookahead(s.resolved.entryChanges, s.prefetchEntryChange, s.applyEntryChange)
@@ -100,6 +102,8 @@ func (s *Store) Apply(version uint64, update *Update) {
 		s.applyRoots(update)
 		applyWithLookahead(s.resolved.removedEdges, s.prefetchEdge, s.removeEdge)
 	}
+	s.markSharedChanges()
+	s.subscribers.notifyChanged()
 	for _, index := range s.reduced {
 		s.partitions.releaseIfUnused(index)
 	}

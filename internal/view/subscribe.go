@@ -41,8 +41,8 @@ type traversal struct {
 // Subscribe queues a snapshot of hypervisor's view, and all later changes. The
 // snapshot accounts for every partition, in the shortest form that inventory
 // allows. With the changes behind it, it is a snapshot of their version, so the
-// first TakeChanges may come at any time. Apply calls notify after each
-// addition to the queue, except as GetSharedWidth says. A hypervisor may have several subscribers.
+// first TakeChanges may come at any time. Apply calls notify once if it
+// adds to the queue, except as GetSharedWidth says. A hypervisor may have several subscribers.
 func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()) *Subscriber {
 	subscriptions := []Subscription{{Hypervisor: hypervisor, Inventory: inventory, Notify: notify}}
 	s.SubscribeAll(subscriptions)
@@ -54,8 +54,8 @@ func (s *Store) Subscribe(hypervisor string, inventory *Inventory, notify func()
 func (s *Store) SubscribeAll(subscriptions []Subscription) {
 	for index := range subscriptions {
 		subscription := &subscriptions[index]
-		subscription.Subscriber = &Subscriber{notify: subscription.Notify, takenVersion: s.version, shared: &s.shared}
-		s.subscribers.add(subscription.Hypervisor, subscription.Subscriber)
+		subscription.Subscriber = &Subscriber{notify: subscription.Notify, takenVersion: s.version}
+		s.addSubscriber(subscription.Hypervisor, subscription.Subscriber)
 	}
 	defer func() {
 		for _, subscription := range subscriptions {
@@ -186,6 +186,13 @@ func (s *Store) queueSnapshot(entered []partitionIndex, subscription *Subscripti
 		if known && digest == p.digestLow {
 			snapshot.Keep(p.getID())
 			hasKept = true
+			continue
+		}
+		if slot := p.getSharedSlot(); slot >= 0 && known && inventory.acceptsPatches && s.shared.queues[slot].canPatch(digest, inventory.Version) {
+			snapshot.Keep(p.getID())
+			subscriber.getBacklog().patchedSlots.add(slot)
+			subscriber.backlog.inventoryVersion = inventory.Version
+			subscriber.getUnreadSlots().add(slot)
 			continue
 		}
 		outcome := patchUnsuitable

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
+	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 )
 
 const (
@@ -28,12 +29,11 @@ type Subscriber struct {
 	// heldCount is the number of entries in the view at the last TakeChanges.
 	heldCount uint32
 	// sharedSlots has the shared queues of the view's partitions, which summary omits.
-	// unreadSlots has those with changes after takenVersion, which queue omits.
-	sharedSlots, unreadSlots slotSet
+	sharedSlots slotSet
 	// takenVersion is that of the last TakeChanges, or of the subscription.
 	takenVersion uint64
 	shared       *sharedQueueSet
-	_            [32]byte
+	_            [40]byte
 }
 
 type subscriberSet struct {
@@ -43,6 +43,30 @@ type subscriberSet struct {
 	// byIndex has nil at 0 and at freeIndexes.
 	byIndex     []*Subscriber
 	freeIndexes []uint32
+	// changed has the indexes of the subscribers that the update in progress notifies, and isChanged is its inverse.
+	changed   []uint32
+	isChanged []bool
+}
+
+func (s *subscriberSet) markChanged(index uint32) {
+	if !s.isChanged[index] {
+		s.isChanged[index], s.changed = true, append(s.changed, index)
+	}
+}
+
+// notifyChanged is a loop of its own, so that the cache misses of several subscribers overlap.
+func (s *subscriberSet) notifyChanged() {
+	applyWithLookahead(s.changed, func(index *uint32) { prefetch.Object(s.byIndex[*index]) }, func(index *uint32) {
+		s.isChanged[*index] = false
+		s.byIndex[*index].notify()
+	})
+	s.changed = s.changed[:0]
+}
+
+func (s *Store) addSubscriber(hypervisor string, subscriber *Subscriber) {
+	s.subscribers.add(hypervisor, subscriber)
+	subscriber.shared = &s.shared
+	s.shared.unreadSlots = append(s.shared.unreadSlots, make([]slotSet, len(s.subscribers.byIndex)-len(s.shared.unreadSlots))...)
 }
 
 func (s *subscriberSet) add(hypervisor string, subscriber *Subscriber) {
@@ -50,6 +74,7 @@ func (s *subscriberSet) add(hypervisor string, subscriber *Subscriber) {
 		subscriber.index, s.freeIndexes = s.freeIndexes[last], s.freeIndexes[:last]
 	} else {
 		subscriber.index, s.byIndex = uint32(len(s.byIndex)), append(s.byIndex, nil)
+		s.isChanged = append(s.isChanged, make([]bool, len(s.byIndex)-len(s.isChanged))...)
 	}
 	s.byIndex[subscriber.index] = subscriber
 	s.byHypervisor[hypervisor], s.hypervisors[subscriber] = append(s.byHypervisor[hypervisor], subscriber), hypervisor
@@ -167,7 +192,7 @@ func (s *Store) TakeChanges(subscriber *Subscriber, buffer []entry.Chunk) Change
 
 // HasChanges reports whether the queue is not empty.
 func (u *Subscriber) HasChanges() bool {
-	return u.queue.GetSize() > 0 || u.backlog != nil || u.unreadSlots != 0
+	return u.queue.GetSize() > 0 || u.backlog != nil || *u.getUnreadSlots() != 0
 }
 
 // IsLarge reports whether the queue exceeds MaxSmallQueueSize.
@@ -186,10 +211,10 @@ func (u *Subscriber) getOwnSize() int {
 // GetQueuedSize estimates the number of bytes that TakeChanges would return.
 func (u *Subscriber) GetQueuedSize() int {
 	size := u.getOwnSize()
-	for slot := range u.unreadSlots.all {
+	for slot := range u.getUnreadSlots().all {
 		if q := u.shared.queues[slot]; u.isDeferred(q.partition) {
 			continue
-		} else if chunks, isComplete := q.packChangesAfter(u.takenVersion); isComplete {
+		} else if chunks, isComplete := q.packChangesAfter(u.getBaseVersion(slot)); isComplete {
 			size += entry.GetSize(chunks)
 		} else {
 			size += q.partition.getSize()
@@ -268,7 +293,7 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 			s.enteredEntryCount += p.entries.Len()
 		}
 		subscriber.summary.Add(summaryDifference)
-		subscriber.notify()
+		s.subscribers.markChanged(subscriberIndex)
 	}
 }
 

@@ -31,6 +31,14 @@ type modelAgent struct {
 	taken      view.Changes
 	patchCount int
 	interner   entry.Interner
+	// version is that of partitions.
+	version uint64
+}
+
+func (a *modelAgent) newInventory() *view.Inventory {
+	inventory := newInventory(a.getRecords())
+	inventory.Version = a.version
+	return inventory
 }
 
 func (a *modelAgent) getRecords() (records []entry.Record) {
@@ -45,6 +53,7 @@ func (a *modelAgent) getRecords() (records []entry.Record) {
 // applyChanges unmarks a partition of previous on any block but a Replace.
 func (a *modelAgent) applyChanges(t *testing.T, changes view.Changes, previous map[entry.PartitionID]map[uint64]uint64) {
 	require.Equal(t, entry.GetSize(changes.Chunks), changes.Size)
+	a.version = changes.Version
 	var lastKept entry.PartitionID
 	for _, chunk := range changes.Chunks {
 		require.Less(t, len(chunk), 17<<10)
@@ -89,7 +98,7 @@ func (a *modelAgent) applyChanges(t *testing.T, changes view.Changes, previous m
 
 // subscribe replaces the agent's subscriber, so that its hypervisor briefly has two.
 func (a *modelAgent) subscribe(store *view.Store) {
-	a.replaceSubscriber(store, store.Subscribe(a.hypervisor, newInventory(a.getRecords()), func() { a.isNotified = true }))
+	a.replaceSubscriber(store, store.Subscribe(a.hypervisor, a.newInventory(), func() { a.isNotified = true }))
 }
 
 // subscribeTogether is subscribe for all agents, in one concurrent call.
@@ -97,7 +106,7 @@ func subscribeTogether(store *view.Store, agents []modelAgent) {
 	subscriptions := make([]view.Subscription, len(agents))
 	for index := range agents {
 		a := &agents[index]
-		subscriptions[index] = view.Subscription{Hypervisor: a.hypervisor, Inventory: newInventory(a.getRecords()), Notify: func() { a.isNotified = true }}
+		subscriptions[index] = view.Subscription{Hypervisor: a.hypervisor, Inventory: a.newInventory(), Notify: func() { a.isNotified = true }}
 	}
 	store.SubscribeAll(subscriptions)
 	for index, subscription := range subscriptions {

@@ -45,6 +45,11 @@ type Root struct {
 	TunnelIP     entry.IP
 }
 
+// countItems returns the number of records and dependencies.
+func (u *Update) countItems() int {
+	return len(u.Removed) + len(u.Added) + len(u.RemovedDependencies) + len(u.AddedDependencies)
+}
+
 // Reset empties the update. It keeps its capacity unless that is large.
 func (u *Update) Reset() {
 	*u = Update{
