@@ -22,8 +22,11 @@ type Spread struct {
 	Half, Most history.Time
 
 	sent history.Time
-	// fleetDelays has the last arrival in each fleet, or 0. delays has every arrival of a sampled call.
-	fleetDelays, delays []arrivalDelay
+	// fleetDelays[index][step] is the last arrival in the fleet at index, or 0. All spreads share it.
+	fleetDelays [][]atomic.Uint32
+	step        step
+	// delays has every arrival of a sampled call.
+	delays []arrivalDelay
 }
 
 // arrivalDelay is the time since Spread.sent in microseconds, and at least 1. It halves the memory of a large run.
@@ -35,33 +38,44 @@ func (s *Spread) toTime(delay arrivalDelay) history.Time {
 
 // GetFleetArrival returns when the last affected switch of the fleet at index had the call, or 0 if it has none.
 func (s *Spread) GetFleetArrival(index int) history.Time {
-	if s.fleetDelays[index] == 0 {
-		return 0
+	if delay := s.fleetDelays[index][s.step].Load(); delay != 0 {
+		return s.toTime(arrivalDelay(delay))
 	}
-	return s.toTime(s.fleetDelays[index])
+	return 0
 }
 
 // deliveryTally accumulates one transaction's Delivery over all switches.
 type deliveryTally struct {
-	fanOut      atomic.Int32
+	fanOut      int
 	undelivered atomic.Bool
 	// mutex guards the arrivals and spread.
 	mutex                                     sync.Mutex
 	arrived, arrivedApart, arrivedUnreachable history.Time
 	spread                                    *Spread
-	// These are copies from the call, which would cost each delivery two more cache misses.
+}
+
+// callTimes has copies from a transaction's call. A large tenant's change reaches every switch, and
+// each arrival reads this, but writes the deliveryTally only if it may be the last.
+type callTimes struct {
 	sent, returned history.Time
-	isSetup        bool
+	// arrivedUnreachable is that of the deliveryTally, or less.
+	arrivedUnreachable atomic.Int64
+	isSetup, isSampled bool
 }
 
 func (c *checker) createTallies() {
-	c.tallies = make([]deliveryTally, len(c.transactions)+1)
+	c.tallies, c.callTimes = make([]deliveryTally, len(c.transactions)+1), make([]callTimes, len(c.transactions)+1)
+	c.fleetDelays = make([][]atomic.Uint32, max(1, c.options.FleetCount))
+	for index := range c.fleetDelays {
+		c.fleetDelays[index] = make([]atomic.Uint32, len(c.tallies))
+	}
 	sampleInterval := 1 + len(c.transactions)/maxSampledCalls
 	for position, index := range c.transactions {
-		tally, call := &c.tallies[position+1], &c.run.Calls[index]
-		tally.sent, tally.returned, tally.isSetup = call.Sent, call.Returned, call.Setup
+		times, call := &c.callTimes[position+1], &c.run.Calls[index]
+		times.sent, times.returned, times.isSetup = call.Sent, call.Returned, call.Setup
 		if c.options.FleetCount > 0 && !call.Setup {
-			tally.spread = &Spread{IsSampled: position%sampleInterval == 0, sent: call.Sent, fleetDelays: make([]arrivalDelay, c.options.FleetCount)}
+			times.isSampled = position%sampleInterval == 0
+			c.tallies[position+1].spread = &Spread{IsSampled: times.isSampled, sent: call.Sent, fleetDelays: c.fleetDelays, step: step(position + 1)}
 		}
 	}
 }
@@ -84,35 +98,37 @@ func (c *checker) newDestination(hypervisor string) *destination {
 	return created
 }
 
-func (t *deliveryTally) recordArrival(at history.Time, to *destination) {
+// recordArrival takes the arrival of the transaction at arrivedStep.
+func (c *checker) recordArrival(arrivedStep step, at history.Time, to *destination) {
+	times, fleetDelay := &c.callTimes[arrivedStep], &c.fleetDelays[to.fleetIndex][arrivedStep]
+	delay := uint32(min(max(at.Sub(times.sent).Microseconds(), 1), math.MaxUint32))
+	isUnreachable := slices.ContainsFunc(to.unreachable, func(outage history.Outage) bool { return times.sent < outage.End && at > outage.Start })
+	if isUnreachable && int64(at) <= times.arrivedUnreachable.Load() || !isUnreachable && !to.isTimedApart && !times.isSampled && delay < fleetDelay.Load() {
+		return
+	}
+	t := &c.tallies[arrivedStep]
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
-	case slices.ContainsFunc(to.unreachable, func(outage history.Outage) bool { return t.sent < outage.End && at > outage.Start }):
+	case isUnreachable:
 		t.arrivedUnreachable = max(t.arrivedUnreachable, at)
+		times.arrivedUnreachable.Store(int64(t.arrivedUnreachable))
 	case to.isTimedApart:
 		t.arrivedApart = max(t.arrivedApart, at)
 	default:
-		if t.spread != nil {
-			t.spread.recordArrival(at, to, at > t.arrived)
+		fleetDelay.Store(max(fleetDelay.Load(), delay))
+		if times.isSampled {
+			t.spread.delays = append(t.spread.delays, arrivalDelay(delay))
+		}
+		if t.spread != nil && at > t.arrived {
+			t.spread.LastHypervisor = to.hypervisor
 		}
 		t.arrived = max(t.arrived, at)
 	}
 }
 
-func (s *Spread) recordArrival(at history.Time, to *destination, isLast bool) {
-	delay := arrivalDelay(min(max(at.Sub(s.sent).Microseconds(), 1), math.MaxUint32))
-	s.fleetDelays[to.fleetIndex] = max(s.fleetDelays[to.fleetIndex], delay)
-	if s.IsSampled {
-		s.delays = append(s.delays, delay)
-	}
-	if isLast {
-		s.LastHypervisor = to.hypervisor
-	}
-}
-
 func (t *deliveryTally) buildDelivery() Delivery {
-	delivery := Delivery{FanOut: int(t.fanOut.Load()), Undelivered: t.undelivered.Load()}
+	delivery := Delivery{FanOut: t.fanOut, Undelivered: t.undelivered.Load()}
 	if delivery.Undelivered {
 		return delivery
 	}

@@ -32,8 +32,11 @@ type checker struct {
 	versions []uint64
 	grants   map[string][]uint64
 	logs     map[string]*history.SwitchLog
-	tallies  []deliveryTally // Indexed by step.
-	phase    atomic.Pointer[progress]
+	// tallies, callTimes and each of fleetDelays are indexed by step.
+	tallies     []deliveryTally
+	callTimes   []callTimes
+	fleetDelays [][]atomic.Uint32
+	phase       atomic.Pointer[progress]
 	// expectedWatch is what a watcher gets after the first run.Watches starts.
 	expectedWatch []history.WatchedTransaction
 
@@ -123,17 +126,26 @@ func (c *checker) checkSwitches(subscriptions map[string][]subscription) {
 	type buffers struct {
 		expected timeline
 		batches  []history.Batch
+		// fanOuts is indexed by step. Shared counters would cost a cache miss for each delivery.
+		fanOuts []uint32
 	}
 	c.createTallies()
 	var mutex sync.Mutex
 	var flowCount uint64
+	var fanOuts [][]uint32
 	phase := c.startPhase("compare the switches with the model", len(hypervisors))
 	forEachIndex(len(hypervisors), func(index int, own *buffers) {
 		defer phase.doneCount.Add(1)
 		hypervisor := hypervisors[index]
 		c.buildTimeline(&own.expected, subscriptions[hypervisor])
+		if own.fanOuts == nil {
+			own.fanOuts = make([]uint32, len(c.tallies))
+			mutex.Lock()
+			fanOuts = append(fanOuts, own.fanOuts)
+			mutex.Unlock()
+		}
 		for _, state := range own.expected.states[1:] {
-			c.tallies[state.step].fanOut.Add(1)
+			own.fanOuts[state.step]++
 		}
 		for _, sample := range c.samplesByHypervisor[hypervisor] {
 			sample.modeled = own.expected.states[own.expected.findState(c.versions[sample.step], 0)].digest
@@ -161,6 +173,11 @@ func (c *checker) checkSwitches(subscriptions map[string][]subscription) {
 		c.result.RejectedBatches += log.Final.RejectedBatches
 		flowCount += log.Final.FlowCount
 	})
+	for _, counts := range fanOuts {
+		for index, count := range counts {
+			c.tallies[index].fanOut += int(count)
+		}
+	}
 	slices.SortFunc(c.result.Sweeps, func(a, b Sweep) int { return cmp.Compare(a.Time, b.Time) })
 	c.result.FlowsPerSwitchMean = float64(flowCount) / float64(max(len(c.logs), 1))
 }

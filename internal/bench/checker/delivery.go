@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, ex
 	report := c.violations.newFirstOnlyReporter()
 	destination := c.newDestination(hypervisor)
 	var outages []history.Outage
+	lateSteps := slices.Sorted(maps.Keys(lateArrivals))
 	for _, state := range expected.states[1:] {
 		for len(batches) > 0 && batches[0].Version < state.version {
 			batches = batches[1:]
@@ -25,21 +27,24 @@ func (c *checker) checkDeliveries(hypervisor string, batches []history.Batch, ex
 			report(KindUndeliveredChange, "version %d affects %s, which never applied it", state.version, hypervisor)
 			continue
 		}
-		tally, arrived := &c.tallies[state.step], max(batches[0].Time, lateArrivals[state.step])
-		tally.recordArrival(arrived, destination)
-		if arrived.Add(c.options.ClockUncertainty+time.Microsecond) < tally.sent {
-			report(KindMissingEvidence, "%s applied version %d %s before it was sent: the clocks or the versions are wrong",
-				hypervisor, state.version, tally.sent.Sub(arrived))
+		call, arrived := &c.callTimes[state.step], batches[0].Time
+		for ; len(lateSteps) > 0 && lateSteps[0] <= state.step; lateSteps = lateSteps[1:] {
+			arrived = max(arrived, lateArrivals[state.step])
 		}
-		if tally.isSetup || arrived.Sub(tally.returned) <= deliveryBound {
+		c.recordArrival(state.step, arrived, destination)
+		if arrived.Add(c.options.ClockUncertainty+time.Microsecond) < call.sent {
+			report(KindMissingEvidence, "%s applied version %d %s before it was sent: the clocks or the versions are wrong",
+				hypervisor, state.version, call.sent.Sub(arrived))
+		}
+		if call.isSetup || arrived.Sub(call.returned) <= deliveryBound {
 			continue
 		}
 		if outages == nil {
 			outages = c.listOutages(hypervisor)
 		}
-		if deadline := computeDeadline(tally.returned, outages); arrived > deadline {
+		if deadline := computeDeadline(call.returned, outages); arrived > deadline {
 			report(KindLateChange, "version %d reached %s %s after its acknowledgement, %s past the deadline",
-				state.version, hypervisor, arrived.Sub(tally.returned), arrived.Sub(deadline))
+				state.version, hypervisor, arrived.Sub(call.returned), arrived.Sub(deadline))
 		}
 	}
 }

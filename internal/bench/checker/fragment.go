@@ -33,13 +33,12 @@ type fragment struct {
 	// isSubtracted says that a subscriber lacks the flows, which are among staticFlows.
 	isSubtracted bool
 
-	// indexOnce builds revisions and eventKeys from the complete lifetimes.
+	// indexOnce builds revisions and events from the complete lifetimes.
 	indexOnce sync.Once
 	// revisions is in ascending order of step, and starts with the empty fragment.
 	revisions []revision
-	// eventKeys has the start and the end of each lifetime in ascending order of
-	// step: the step, the index of the lifetime, and 1 in the lowest bit for an end.
-	eventKeys []uint64
+	// events has the start and the end of each lifetime, in ascending order of step.
+	events []flowEvent
 }
 
 // revision is the content of a fragment from step on. Every subscriber shares it, so
@@ -47,7 +46,7 @@ type fragment struct {
 type revision struct {
 	step      step
 	flowCount uint32
-	// eventCount is the length of the prefix of fragment.eventKeys that produces the content.
+	// eventCount is the length of the prefix of fragment.events that produces the content.
 	eventCount uint32
 	digest     flow.Digest
 }
@@ -58,44 +57,43 @@ type subscription struct {
 	span
 }
 
-// flowEvent is a flow's entry into or exit from one switch's table.
+// flowEvent is a flow's entry into or exit from a fragment. keyHash is never 0, and difference is what the event adds to the digest.
 type flowEvent struct {
-	flow    flow.Flow
-	step    step
-	removed bool
+	keyHash    uint64
+	difference flow.Digest
 }
 
 func (f *fragment) buildIndex() {
+	// A sort key has the step, the index of the lifetime, and 1 in the lowest bit for an end.
+	var sortKeys []uint64
 	for index, contained := range f.lifetimes {
 		if contained.first >= contained.end {
 			continue
 		}
-		f.eventKeys = append(f.eventKeys, uint64(contained.first)<<32|uint64(index)<<1)
+		sortKeys = append(sortKeys, uint64(contained.first)<<32|uint64(index)<<1)
 		if contained.end != lastStep {
-			f.eventKeys = append(f.eventKeys, uint64(contained.end)<<32|uint64(index)<<1|1)
+			sortKeys = append(sortKeys, uint64(contained.end)<<32|uint64(index)<<1|1)
 		}
 	}
-	slices.Sort(f.eventKeys)
+	slices.Sort(sortKeys)
 	var current revision
-	f.revisions = []revision{current}
-	for position, key := range f.eventKeys {
-		event := f.decodeEvent(key)
-		if event.removed {
-			current.digest.Remove(event.flow)
+	f.revisions, f.events = []revision{current}, make([]flowEvent, len(sortKeys))
+	for position, key := range sortKeys {
+		changed, event := f.lifetimes[uint32(key)>>1].flow, &f.events[position]
+		event.keyHash = uint64(flow.ComputeDigest([]flow.Flow{{Key: changed.Key}})) | 1
+		if key&1 != 0 {
+			event.difference.Remove(changed)
 			current.flowCount--
 		} else {
-			current.digest.Add(event.flow)
+			event.difference.Add(changed)
 			current.flowCount++
 		}
-		if position+1 == len(f.eventKeys) || step(f.eventKeys[position+1]>>32) != event.step {
-			current.step, current.eventCount = event.step, uint32(position+1)
+		current.digest += event.difference
+		if position+1 == len(sortKeys) || sortKeys[position+1]>>32 != key>>32 {
+			current.step, current.eventCount = step(key>>32), uint32(position+1)
 			f.revisions = append(f.revisions, current)
 		}
 	}
-}
-
-func (f *fragment) decodeEvent(key uint64) flowEvent {
-	return flowEvent{f.lifetimes[uint32(key)>>1].flow, step(key >> 32), key&1 != 0}
 }
 
 // findRevision returns the index of the revision that is current at step at.
@@ -121,7 +119,7 @@ func (t transition) getNetChange() (digest flow.Digest, flowCount int64) {
 	return after.digest - before.digest, int64(after.flowCount) - int64(before.flowCount)
 }
 
-// getEventCount returns the number of events that appendEvents appends.
+// getEventCount returns the number of flows that t adds, plus those that it removes.
 func (t transition) getEventCount() uint32 {
 	before, after := t.fragment.revisions[t.from], t.fragment.revisions[t.to]
 	if t.from == 0 || t.to == 0 {
@@ -130,24 +128,8 @@ func (t transition) getEventCount() uint32 {
 	return after.eventCount - before.eventCount
 }
 
-func (t transition) appendEvents(events []flowEvent) []flowEvent {
+// listEvents returns events with the net effect of t, or with its inverse.
+func (t transition) listEvents() (events []flowEvent, isInverse bool) {
 	f := t.fragment
-	if t.from != 0 && t.to != 0 {
-		for _, key := range f.eventKeys[f.revisions[t.from].eventCount:f.revisions[t.to].eventCount] {
-			event := f.decodeEvent(key)
-			event.removed = event.removed != f.isSubtracted
-			events = append(events, event)
-		}
-		return events
-	}
-	contentStep := f.revisions[t.from+t.to].step
-	for _, contained := range f.lifetimes {
-		if contained.first > contentStep {
-			break
-		}
-		if contained.end > contentStep {
-			events = append(events, flowEvent{contained.flow, t.step, (t.to == 0) != f.isSubtracted})
-		}
-	}
-	return events
+	return f.events[f.revisions[min(t.from, t.to)].eventCount:f.revisions[max(t.from, t.to)].eventCount], (t.to < t.from) != f.isSubtracted
 }

@@ -26,7 +26,7 @@ func (c *checker) buildModel(replayed *replay) map[string][]subscription {
 	forEachIndex(len(tenants), func(index int, flows *[]flow.Flow) {
 		defer phase.doneCount.Add(1)
 		model := &tenantModel{
-			flows: flows, partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{},
+			flows: flows, mayRecompile: len(tenants[index]) <= maxRecompiledEventCount, partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{},
 			hypervisors: map[uint32]*hypervisorView{}, references: map[[2]*partition]int{},
 		}
 		model.applyEvents(tenants[index])
@@ -47,16 +47,17 @@ type hypervisorView struct {
 }
 
 type tenantModel struct {
-	partitions  map[entry.PartitionID]*partition
-	routers     map[uint32]*intent.Router // By attached network.
-	hypervisors map[uint32]*hypervisorView
-	flows       *[]flow.Flow
+	partitions   map[entry.PartitionID]*partition
+	routers      map[uint32]*intent.Router // By attached network.
+	hypervisors  map[uint32]*hypervisorView
+	flows        *[]flow.Flow
+	mayRecompile bool
 
 	// The work of the current step.
 	touched      []*partition
 	changedViews []uint32
 	// references is the net change in the references of routers to networks and
-	// of rules to remote groups. Any change may alter every view.
+	// of rules to remote groups. A change may alter the views that have either end.
 	references map[[2]*partition]int
 }
 
@@ -143,8 +144,10 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 func (m *tenantModel) finishStep(now step) {
 	if len(m.references) > 0 {
 		recordEdges(m.references, now)
+		for reference := range m.references {
+			m.changedViews = slices.AppendSeq(slices.AppendSeq(m.changedViews, maps.Keys(reference[0].subscribers)), maps.Keys(reference[1].subscribers))
+		}
 		clear(m.references)
-		m.changedViews = slices.AppendSeq(m.changedViews, maps.Keys(m.hypervisors))
 	}
 	slices.Sort(m.changedViews)
 	needed := map[*partition]bool{}
@@ -155,8 +158,8 @@ func (m *tenantModel) finishStep(now step) {
 	}
 	for _, touched := range m.touched {
 		// A partition that no switch has keeps its events until one subscribes.
-		if len(touched.pending) > 0 && touched.subscriberCount > 0 {
-			*m.flows = touched.updateFragment(now, *m.flows)
+		if len(touched.pending) > 0 && len(touched.subscribers) > 0 {
+			*m.flows = touched.updateFragment(now, m.mayRecompile, *m.flows)
 		}
 	}
 	m.touched, m.changedViews = m.touched[:0], m.changedViews[:0]
@@ -229,7 +232,7 @@ func (m *tenantModel) updateSubscriptions(hypervisor uint32, needed map[*partiti
 	for subscribed, index := range view.current {
 		if !needed[subscribed] {
 			view.subscriptions[index].end = now
-			subscribed.subscriberCount--
+			delete(subscribed.subscribers, hypervisor)
 			delete(view.current, subscribed)
 		}
 	}
@@ -237,7 +240,7 @@ func (m *tenantModel) updateSubscriptions(hypervisor uint32, needed map[*partiti
 		if _, found := view.current[required]; !found {
 			view.current[required] = len(view.subscriptions)
 			view.subscriptions = append(view.subscriptions, subscription{required.fragment, span{now, lastStep}})
-			required.subscriberCount++
+			required.subscribers[hypervisor] = struct{}{}
 			m.touched = append(m.touched, required)
 		}
 	}

@@ -6,10 +6,13 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
-// maxRecompiledResources is the size up to which a partition is recompiled from
-// scratch at each change, which covers all of profile small. For a larger one
-// that would take milliseconds per change, so only the changed resources are compiled.
-const maxRecompiledResources = 1024
+// maxRecompiledResources is the size up to which a partition is recompiled from scratch at each change, which covers all of
+// profile small. For a larger one that would take milliseconds per change, so only the changed resources are compiled.
+// Tenants that are modeled together take one core, so with more than maxRecompiledEventCount events that applies to all their partitions.
+const (
+	maxRecompiledResources  = 1024
+	maxRecompiledEventCount = 200_000
+)
 
 // partition is the working state behind a fragment. A PartitionLocalPorts
 // partition covers only one tenant's ports.
@@ -27,11 +30,12 @@ type partition struct {
 	current        map[flow.Flow]int
 	producerCounts []int
 
-	subscriberCount int
+	// subscribers has the numbers of the hypervisors whose view has the partition.
+	subscribers map[uint32]struct{}
 }
 
 func newPartition(id entry.PartitionID) *partition {
-	return &partition{id: id, fragment: &fragment{id: id}, resources: map[resourceKey]intent.Resource{}, current: map[flow.Flow]int{}}
+	return &partition{id: id, fragment: &fragment{id: id}, resources: map[resourceKey]intent.Resource{}, current: map[flow.Flow]int{}, subscribers: map[uint32]struct{}{}}
 }
 
 func (p *partition) recordEvent(event resourceEvent) {
@@ -45,7 +49,7 @@ func (p *partition) recordEvent(event resourceEvent) {
 }
 
 // updateFragment records which flows appear and disappear at now. It returns buffer for reuse.
-func (p *partition) updateFragment(now step, buffer []flow.Flow) []flow.Flow {
+func (p *partition) updateFragment(now step, mayRecompile bool, buffer []flow.Flow) []flow.Flow {
 	// affected collects the flows whose count may end at 0.
 	affected := buffer[:0]
 	countFlows := func(resource intent.Resource, featureVersion uint32, sign int) {
@@ -64,7 +68,7 @@ func (p *partition) updateFragment(now step, buffer []flow.Flow) []flow.Flow {
 			affected = affected[:start]
 		}
 	}
-	if len(p.resources) <= maxRecompiledResources {
+	if mayRecompile && len(p.resources) <= maxRecompiledResources {
 		for previous, index := range p.current {
 			affected, p.producerCounts[index] = append(affected, previous), 0
 		}

@@ -1,10 +1,10 @@
 package checker
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/hashtable"
 )
 
 // tableState is one of the successive expected tables of a switch.
@@ -26,9 +26,10 @@ type timeline struct {
 	// later one stands for a transaction that affects the switch.
 	states []tableState
 
-	scratch  []flowEvent
-	unsorted []transition
-	sortKeys []uint64
+	// differences has the net change of the digest for each flowEvent.keyHash.
+	differences          hashtable.Table[[1]uint64, flow.Digest]
+	unsorted             []transition
+	sortKeys, sortBuffer []uint64
 }
 
 var (
@@ -60,7 +61,7 @@ func (c *checker) buildTimeline(t *timeline, subscriptions []subscription) {
 	for index, next := range t.unsorted {
 		t.sortKeys = append(t.sortKeys, uint64(next.step)<<32|uint64(index))
 	}
-	slices.Sort(t.sortKeys)
+	t.sortKeys, t.sortBuffer = sortByStep(t.sortKeys, t.sortBuffer, step(len(c.versions)))
 
 	digest, flowCount := staticDigest, int64(len(staticFlows))
 	t.transitions, t.states = t.transitions[:0], append(t.states[:0], tableState{digest: digest, flowCount: uint64(flowCount)})
@@ -74,6 +75,29 @@ func (c *checker) buildTimeline(t *timeline, subscriptions []subscription) {
 			t.states = append(t.states, tableState{next.step, c.versions[next.step], digest, uint64(flowCount), len(t.transitions)})
 		}
 	}
+}
+
+// sortByStep is a stable radix sort of keys by their high halves, which are below limit. It returns the result and the other slice.
+func sortByStep(keys, buffer []uint64, limit step) (sorted, unused []uint64) {
+	const digitBits = 11
+	buffer = slices.Grow(buffer[:0], len(keys))[:len(keys)]
+	for shift := 32; limit>>(shift-32) > 0; shift += digitBits {
+		var positions [1 << digitBits]int
+		for _, key := range keys {
+			positions[key>>shift%(1<<digitBits)]++
+		}
+		total := 0
+		for digit, count := range positions {
+			positions[digit], total = total, total+count
+		}
+		for _, key := range keys {
+			position := &positions[key>>shift%(1<<digitBits)]
+			buffer[*position] = key
+			*position++
+		}
+		keys, buffer = buffer, keys
+	}
+	return keys, buffer
 }
 
 // findState returns the index of the state at version, searching from the index hint.
@@ -104,34 +128,23 @@ func (t *timeline) countTransitionWrites(transitions []transition) uint64 {
 	if max(growth, -growth) == eventCount {
 		return uint64(eventCount)
 	}
-	t.scratch = t.scratch[:0]
-	for _, next := range transitions {
-		t.scratch = next.appendEvents(t.scratch)
-	}
-	slices.SortFunc(t.scratch, compareEventsByKey)
+	t.differences.Clear()
+	t.differences.Reserve(int(eventCount))
 	var count uint64
-	for start, end := 0, 0; start < len(t.scratch); start = end {
-		for end < len(t.scratch) && t.scratch[end].flow.Key == t.scratch[start].flow.Key {
-			end++
-		}
-		oldest, newest := t.scratch[start], t.scratch[end-1]
-		presentBefore, presentAfter := oldest.removed, !newest.removed
-		if presentBefore != presentAfter || presentBefore && oldest.flow != newest.flow {
-			count++
+	for _, next := range transitions {
+		events, isInverse := next.listEvents()
+		for _, event := range events {
+			if isInverse {
+				event.difference = -event.difference
+			}
+			difference, _ := t.differences.Insert([1]uint64{event.keyHash})
+			if *difference == 0 {
+				count++
+			}
+			if *difference += event.difference; *difference == 0 {
+				count--
+			}
 		}
 	}
 	return count
-}
-
-// compareEventsByKey orders events by key, then by step, with removals first.
-func compareEventsByKey(a, b flowEvent) int {
-	switch {
-	case a.flow.Key != b.flow.Key:
-		return a.flow.Key.Compare(b.flow.Key)
-	case a.step != b.step || a.removed == b.removed:
-		return cmp.Compare(a.step, b.step)
-	case a.removed:
-		return -1
-	}
-	return 1
 }
