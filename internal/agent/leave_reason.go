@@ -21,6 +21,7 @@ var (
 	errDiverged   = &leaveReason{"diverged", "another controller has the switch's history, which the master lacks"}
 	errForeign    = &leaveReason{"foreign", "another controller is of the switch's cluster, and the master is not"}
 	errReturning  = &leaveReason{"returning", "a preferred controller has returned"}
+	errShed       = &leaveReason{"shed", "the master is slower than the others, and sheds a share of its agents"}
 	errSuperseded = &leaveReason{"superseded", "the session was superseded"}
 
 	// These end no session.

@@ -42,7 +42,7 @@ type master struct {
 	clusterHash                       uint64
 	helloTime, sweepTime              instant
 	lastRead, lastDelta, lastProgress instant
-	nextRequest                       instant
+	nextRequest, nextTransferRequest  instant
 	gapTimeout                        time.Duration
 	transferProgress                  uint64
 	wasTransferring, isDiverged       bool
@@ -233,7 +233,7 @@ func (s *selector) changeMaster(fault *leaveReason) bool {
 	}
 	if fault == errSilent && successor == nil {
 		// After a long silence, TCP retransmits too rarely to notice the end of a partition.
-		if _, leave := s.getSilenceDeadlines(); s.isDue(max(leave, m.lastRead+abandonTimeout)) {
+		if _, leave := s.getSilenceDeadlines(); s.isDue(max(leave, m.lastRead+s.getAbandonTimeout())) {
 			s.close(m.contact, fault, 0) // No other controller answers either, so this one gets no record.
 			return true
 		}
@@ -267,6 +267,8 @@ func (s *selector) findSuccessor(fault *leaveReason) (*contact, *leaveReason) {
 		return s.findFirstMaster(), nil
 	case fault == nil && m.isDiverged:
 		return findUsable(func(c *contact) bool { return c.confirmedTime > m.helloTime && !c.status.Diverged }), errDiverged
+	case fault == nil && m.status.ShedsAgent:
+		return s.findTransferTarget(m.helloTime), errShed
 	case fault == nil:
 		// A return is not urgent, so it waits for the replies to queries.
 		return findUsable(func(c *contact) bool {
@@ -276,6 +278,12 @@ func (s *selector) findSuccessor(fault *leaveReason) (*contact, *leaveReason) {
 		if found := s.findLiveStandby(); found != nil || fault == errSuspected {
 			return found, errSuspected
 		}
+	}
+	if fault != errLeaving && s.needsTransfer() {
+		if _, leave := s.getSilenceDeadlines(); fault == errSilent && !s.isDue(leave) {
+			return nil, nil
+		}
+		return s.findTransferTarget(s.faultStart), fault
 	}
 	isBetter := func(c *contact) bool {
 		return c.confirmedTime >= s.faultStart && s.canServe(c) && s.outperformsMaster(c, fault)
@@ -299,6 +307,9 @@ func (s *selector) findLastChoice() (*contact, *leaveReason) {
 		return s.findContact(func(c *contact) bool {
 			return m.isDiverged && c.confirmedTime > m.helloTime && !c.status.Diverged && s.isCurrent(c) && !s.isSuspected(c.peerName)
 		}), errDiverged
+	}
+	if s.needsTransfer() {
+		return s.findTransferTarget(m.failureStart), m.failure
 	}
 	searchStart := m.failureStart
 	if !m.isSwept() {
@@ -325,7 +336,9 @@ func (s *selector) outperformsMaster(c *contact, fault *leaveReason) bool {
 	case fault == errSilent:
 		_, leave := s.getSilenceDeadlines()
 		return s.isDue(leave)
-	case fault != errLeaving && s.isMasterBacklogged():
+	case fault == errLeaving:
+		return !c.status.IsSaturated
+	case s.isMasterBacklogged():
 		return currentDuration >= progressTimeout // It keeps up with the load.
 	case fault == errStale:
 		// After an election all become current within one round, so the master must be stale later than c is current.
@@ -352,6 +365,7 @@ func (s *selector) findFirstMaster() *contact {
 	isLastResort := func(c *contact) bool { return s.isResponsive(c) && s.isDue(c.openTime+minBackoff) }
 	return cmp.Or(
 		s.findContact(func(c *contact) bool { return isLastResort(c) && s.canServe(c) }),
+		s.findContact(func(c *contact) bool { return isLastResort(c) && s.isCurrent(c) && !c.status.IsOverloaded }),
 		s.findContact(func(c *contact) bool { return isLastResort(c) && s.isCurrent(c) }),
 		s.findContact(isLastResort))
 }
@@ -374,7 +388,7 @@ func (s *selector) leaveMaster(reason *leaveReason) {
 
 func (s *selector) startSession(c *contact) {
 	s.contacts = slices.DeleteFunc(s.contacts, func(other *contact) bool { return other == c })
-	c.status.StalenessMs, c.status.Leaving = 0, false // Only the session's own reports are faults.
+	c.status.StalenessMs, c.status.Leaving, c.status.ShedsAgent = 0, false, false // Only the session's own reports are faults.
 	s.master = master{contact: c, lastStatus: &c.status, clusterHash: c.clusterHash, helloTime: s.now, lastRead: s.now, lastProgress: s.now, gapTimeout: maxGapTimeout}
 	s.helloCount++
 	s.faultStart, s.nextReview = 0, s.now+s.addJitter(reviewInterval)

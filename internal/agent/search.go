@@ -22,7 +22,7 @@ func (s *selector) search(fault *leaveReason) {
 		return
 	}
 	// Under a backlogged master, each dial waits three times as long as the fault had lasted at the one before.
-	if fault != errSilent && fault != errLeaving && s.isMasterBacklogged() && !s.isDue(s.nextDial+min(3*(s.nextDial-s.faultStart), 2*contactTimeout)) {
+	if fault != errSilent && fault != errLeaving && (s.isMasterBacklogged() || s.needsTransfer()) && !s.isDue(s.nextDial+min(3*(s.nextDial-s.faultStart), 2*contactTimeout)) {
 		return
 	}
 	// One current controller without weight is enough, since the agent only needs it until one with a weight serves.

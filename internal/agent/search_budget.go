@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -78,6 +79,9 @@ func (s *selector) getProbeInterval(c *contact) time.Duration {
 	if s.isCongested(c) {
 		return congestedProbeInterval
 	}
+	if s.isSaturationShared() {
+		return reviewInterval
+	}
 	return max(s.getBackoff(maxCheapBackoff), min(s.getOutageAge()/2, s.getConnectionInterval()))
 }
 
@@ -102,7 +106,12 @@ func (s *selector) defersProbe(c *contact) bool {
 }
 
 // defersDial reports whether a search waits for its present contacts, because a handshake costs an overloaded link as much as 16 probes.
+// While most masters are saturated, a few voters without weight could not take their agents.
 func (s *selector) defersDial() bool {
+	hasWeight := func(c *contact) bool { return c.Weight > 0 && c.confirmedTime != 0 }
+	if s.master.contact != nil && s.isSaturationShared() && !protocol.CanUnweightedReplace(s.weightedCount, len(s.candidates)) && slices.ContainsFunc(s.contacts, hasWeight) {
+		return true
+	}
 	return s.master.contact != nil && s.master.status.IsCongested && len(s.contacts) > 0 && !s.isDue(s.nextDial+congestedProbeInterval)
 }
 

@@ -274,6 +274,8 @@ func (s *selector) askStandby(c *contact) *protocol.Probe {
 	probe.BackupEpoch, probe.FirstBackup = c.backup.epoch, c.backup.firstBackup
 	if s.master.contact != nil {
 		probe.Master = s.master.peerName
+		probe.HasFailedMaster = s.master.failure != nil && s.needsTransfer()
+		probe.RequestsTransfer = probe.HasFailedMaster || s.master.status.ShedsAgent
 		// A return waits until the hold-downs of the outage have ended, so that it goes straight to the best
 		// controller. The first probe requests none: a dial may end just as a long stall does.
 		isPreferred := c.Weight > 0 && s.getRank(c.peerName) < s.getRank(probe.Master) &&
@@ -320,7 +322,8 @@ func (s *selector) isCurrent(c *contact) bool {
 
 // canServe reports whether c would accept a Hello and keep the agent, as far as its last Status shows.
 func (s *selector) canServe(c *contact) bool {
-	return s.isCurrent(c) && !c.status.Leaving && !c.status.IsFull
+	isInTime := s.isCurrent(c) && !c.status.IsSaturated
+	return (isInTime || s.isResponsive(c) && c.sharesSaturation()) && !c.status.Leaving && !c.status.IsFull
 }
 
 // isUsable leaves a suspect, and a controller of another incarnation, for when no other serves.

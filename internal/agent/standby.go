@@ -71,6 +71,7 @@ func (s *selector) maintainStandby() {
 	if isReviewDue || len(s.contacts) > s.getStandbyCount() {
 		s.closeSpareContacts()
 	}
+	s.requestTransfer()
 	if !isReviewDue {
 		return
 	}
@@ -83,7 +84,7 @@ func (s *selector) maintainStandby() {
 		}
 		return
 	}
-	if s.master.isSwept() && !s.isMasterBacklogged() {
+	if s.master.isSwept() && (s.master.status.ShedsAgent || !s.isMasterBacklogged() && !s.isSaturationShared()) {
 		s.dialBetterStandby()
 	}
 	for _, c := range s.contacts {
@@ -127,7 +128,7 @@ func (s *selector) dialBetterStandby() {
 	}
 }
 
-// closeSpareContacts keeps the best usable contacts, and the better ones that may yet answer.
+// closeSpareContacts keeps the best usable contacts, and the better ones that may yet answer or recover.
 func (s *selector) closeSpareContacts() {
 	first := s.findStandby(func(*contact) bool { return true })
 	if first == nil {
@@ -139,7 +140,7 @@ func (s *selector) closeSpareContacts() {
 	}
 	for index := len(s.contacts) - 1; index >= 0; index-- {
 		c := s.contacts[index]
-		if c != first && c != last && (s.isResponsive(c) || last != nil && s.getPreference(c) >= s.getPreference(last) && !s.isMasterForeign()) {
+		if c != first && c != last && (s.isResponsive(c) && !c.isRecovering() || last != nil && s.getPreference(c) >= s.getPreference(last) && !s.isMasterForeign()) {
 			s.close(c, errEvicted, 0)
 		}
 	}

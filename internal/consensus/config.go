@@ -67,6 +67,8 @@ type Config struct {
 	StateMachineReady <-chan struct{}
 	// GetWallTime stamps entries; nil means time.Now. No timer depends on it.
 	GetWallTime func() time.Time
+	// GetCPUTime, if set, replaces the CPU time of the process in the failure detector.
+	GetCPUTime func() time.Duration
 }
 
 const defaultCheckpointLogBytes = 32 << 20

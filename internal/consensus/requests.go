@@ -147,6 +147,7 @@ func (n *Node) GetReplicaLag() ReplicaLag {
 		return ReplicaLag{Staleness: neverCurrentStaleness, ExcessStaleness: neverCurrentStaleness}
 	}
 	result := ReplicaLag{Staleness: now - replicaLag.RoundStartedAt, Backlog: replicaLag.AnsweredRoundStartedAt - replicaLag.RoundStartedAt}
+	result.ApplyBacklog = max(0, replicaLag.ReceivedRoundStartedAt-replicaLag.RoundStartedAt)
 	result.ExcessStaleness = max(0, result.Staleness-replicaLag.DistanceAllowance)
 	if result.ExcessStaleness <= replica.MaxStaleness {
 		result.CurrentFor = max(1, now-replicaLag.CurrentSince)

@@ -42,9 +42,17 @@ func (n *Node) ReportTransfer(byteCount int) {
 
 // ReportOverload is replica.Replica.ReportOverload.
 func (n *Node) ReportOverload(isFillingLink bool) {
+	n.submitRepeated(func() { n.replica.ReportOverload(isFillingLink) })
+}
+
+// ReportSaturation is replica.Replica.ReportSaturation. It does not block.
+func (n *Node) ReportSaturation() { n.submitRepeated(n.replica.ReportSaturation) }
+
+// submitRepeated drops input if the Raft loop is behind, since the caller repeats it.
+func (n *Node) submitRepeated(input func()) {
 	select {
-	case n.inputs <- func() { n.replica.ReportOverload(isFillingLink) }:
-	default: // The caller repeats it, and must not block.
+	case n.inputs <- input:
+	default:
 	}
 }
 

@@ -103,6 +103,8 @@ type ReplicaLag struct {
 	ExcessStaleness time.Duration
 	// Backlog is the part of Staleness that only waits for entries to arrive and be applied.
 	Backlog time.Duration
+	// ApplyBacklog is the part of Backlog in which the entries have arrived.
+	ApplyBacklog time.Duration
 	// CurrentFor is how long rounds have been completing in time without a
 	// gap; it is 0 while the node is not current.
 	CurrentFor time.Duration

@@ -55,6 +55,16 @@ type Config struct {
 	GetDroppedLogCount func() uint64
 	// OnStarted is called once the listeners are open and the disk is loaded.
 	OnStarted func()
+	// SimulatedCPU is nil except in virtual time, where computation would otherwise take no time.
+	SimulatedCPU SimulatedCPU
+}
+
+// SimulatedCPU is the cost model of a controller in virtual time.
+type SimulatedCPU interface {
+	// GetCPUTime returns the CPU time that the controller has used.
+	GetCPUTime() time.Duration
+	// ChargeTransactions blocks the apply loop for the time that transactionCount transactions take.
+	ChargeTransactions(transactionCount int)
 }
 
 // Validate checks the values that need no file or socket. Run calls it too.

@@ -15,6 +15,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
+	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/commit"
 	"github.com/nalora-cloud/holdfast/internal/controller/monitor"
@@ -89,10 +90,14 @@ func runOnce(ctx context.Context, config Config) error {
 	c.metrics = monitor.NewMetrics(c.collectMetrics)
 	egressScheduler := egress.NewScheduler()
 	isAssembled := make(chan struct{})
+	var getCPUTime func() time.Duration
+	if config.SimulatedCPU != nil {
+		getCPUTime = config.SimulatedCPU.GetCPUTime
+	}
 	c.node, err = startNode(ctx, consensus.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
-		Egress: egressScheduler, ObserveSync: c.metrics.ObserveSync,
+		Egress: egressScheduler, ObserveSync: c.metrics.ObserveSync, GetCPUTime: getCPUTime,
 		StateMachine: c.machine, StateMachineReady: isAssembled, Logger: config.Logger, DialerAdapter: network.AdaptDialer,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown, ResumeOnReceipts: config.ResumeOnReceipts,
@@ -114,7 +119,7 @@ func runOnce(ctx context.Context, config Config) error {
 		DatagramSocket: datagramSocket, Backup: c.newBackupConfig(datagramSocket), Egress: egressScheduler,
 		Name: config.Name, Credentials: config.Credentials, Tuning: config.Tuning, Logger: config.Logger,
 		GetClusterID: c.node.GetClusterID, GetHistory: c.machine.GetHistory, GetReplicaLag: c.getReplicaLag, ProposeAcquire: c.proposeAcquire,
-		ReportOverload: c.node.ReportOverload, GetBacklog: func() time.Duration { return c.node.GetReplicaLag().Backlog },
+		ReportOverload: c.node.ReportOverload, ReportSaturation: c.node.ReportSaturation, GetBacklog: c.getBacklog,
 	})
 	c.writes = commit.NewPipeline(commit.Config{
 		Machine: c.machine, StartProposals: c.node.StartProposals, WaitForRead: c.waitForRead, GetReplicaLag: c.node.GetReplicaLag,
@@ -131,7 +136,7 @@ func runOnce(ctx context.Context, config Config) error {
 	})
 	c.initializePortStatus()
 	c.api = c.newAPIServer()
-	c.machine.Attach(statemachine.Observers{SessionServer: c.sessionServer, OnSettings: c.applySettings, OnExecutions: c.writes.Scheduler.RecordExecutions})
+	c.machine.Attach(statemachine.Observers{SessionServer: c.sessionServer, OnSettings: c.applySettings, OnExecutions: c.recordExecutions})
 	close(isAssembled)
 	return errors.Join(c.serve(ctx, sockets), c.node.Close())
 }
@@ -160,9 +165,21 @@ func startNode(ctx context.Context, config consensus.Config) (*consensus.Node, e
 	}
 }
 
+func (c *controller) recordExecutions(executions ...admission.Execution) {
+	if c.config.SimulatedCPU != nil {
+		c.config.SimulatedCPU.ChargeTransactions(len(executions))
+	}
+	c.writes.Scheduler.RecordExecutions(executions...)
+}
+
 func (c *controller) getReplicaLag() (staleness, currentFor time.Duration) {
 	replicaLag := c.node.GetReplicaLag()
 	return replicaLag.ExcessStaleness, replicaLag.CurrentFor
+}
+
+func (c *controller) getBacklog() (backlog, applyBacklog time.Duration) {
+	replicaLag := c.node.GetReplicaLag()
+	return replicaLag.Backlog, replicaLag.ApplyBacklog
 }
 
 // serve runs the listeners and the background loops. They outlive ctx, because

@@ -408,8 +408,12 @@ type Probe struct {
 	FirstBackup string `protobuf:"bytes,41,opt,name=first_backup,json=firstBackup,proto3" json:"first_backup,omitempty"`
 	// Version 4. On a standby connection: version, health and duplicate_identity are set, as in a session.
 	ReportsSwitch bool `protobuf:"varint,42,opt,name=reports_switch,json=reportsSwitch,proto3" json:"reports_switch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Version 4. On a standby connection: the agent would leave a saturated master for this controller.
+	RequestsTransfer bool `protobuf:"varint,43,opt,name=requests_transfer,json=requestsTransfer,proto3" json:"requests_transfer,omitempty"`
+	// Version 4. With requests_transfer: that master delivers no change in time.
+	HasFailedMaster bool `protobuf:"varint,44,opt,name=has_failed_master,json=hasFailedMaster,proto3" json:"has_failed_master,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -589,6 +593,20 @@ func (x *Probe) GetReportsSwitch() bool {
 	return false
 }
 
+func (x *Probe) GetRequestsTransfer() bool {
+	if x != nil {
+		return x.RequestsTransfer
+	}
+	return false
+}
+
+func (x *Probe) GetHasFailedMaster() bool {
+	if x != nil {
+		return x.HasFailedMaster
+	}
+	return false
+}
+
 // WriteReport assigns a part of a switch's writes to one controller process.
 // It is cumulative, so a lost or repeated report changes no total.
 type WriteReport struct {
@@ -756,9 +774,18 @@ type Status struct {
 	// Version 4. The master has no further delta, so the gap until its next frame is no reason to ask for a Status.
 	IsIdle bool `protobuf:"varint,50,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
 	// Version 4. The controller's link is overloaded. Every segment from the agent costs it a packet, so the agent sends few.
-	IsCongested   bool `protobuf:"varint,51,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCongested bool `protobuf:"varint,51,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
+	// Version 4. The controller advances, but lags because of its own work. That work would follow its
+	// agents, so without a verdict they leave only for a controller that has set accepts_transfer.
+	IsSaturated bool `protobuf:"varint,52,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
+	// Version 4. Most masters are saturated. A lag is then no reason to avoid a controller, or to dial another.
+	IsSaturationShared bool `protobuf:"varint,53,opt,name=is_saturation_shared,json=isSaturationShared,proto3" json:"is_saturation_shared,omitempty"`
+	// Version 4. The controller is slower than the others, and this agent is outside of the share that it can serve.
+	ShedsAgent bool `protobuf:"varint,54,opt,name=sheds_agent,json=shedsAgent,proto3" json:"sheds_agent,omitempty"`
+	// Version 4. The controller admits the agent's requested transfer now.
+	AcceptsTransfer bool `protobuf:"varint,55,opt,name=accepts_transfer,json=acceptsTransfer,proto3" json:"accepts_transfer,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -948,6 +975,34 @@ func (x *Status) GetIsIdle() bool {
 func (x *Status) GetIsCongested() bool {
 	if x != nil {
 		return x.IsCongested
+	}
+	return false
+}
+
+func (x *Status) GetIsSaturated() bool {
+	if x != nil {
+		return x.IsSaturated
+	}
+	return false
+}
+
+func (x *Status) GetIsSaturationShared() bool {
+	if x != nil {
+		return x.IsSaturationShared
+	}
+	return false
+}
+
+func (x *Status) GetShedsAgent() bool {
+	if x != nil {
+		return x.ShedsAgent
+	}
+	return false
+}
+
+func (x *Status) GetAcceptsTransfer() bool {
+	if x != nil {
+		return x.AcceptsTransfer
 	}
 	return false
 }
@@ -2355,7 +2410,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xcc\x06\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xa5\a\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -2380,7 +2435,9 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x10deferred_version\x18F \x01(\x04R\x0fdeferredVersion\x12!\n" +
 	"\fbackup_epoch\x18( \x01(\x04R\vbackupEpoch\x12!\n" +
 	"\ffirst_backup\x18) \x01(\tR\vfirstBackup\x12%\n" +
-	"\x0ereports_switch\x18* \x01(\bR\rreportsSwitch\"K\n" +
+	"\x0ereports_switch\x18* \x01(\bR\rreportsSwitch\x12+\n" +
+	"\x11requests_transfer\x18+ \x01(\bR\x10requestsTransfer\x12*\n" +
+	"\x11has_failed_master\x18, \x01(\bR\x0fhasFailedMaster\"K\n" +
 	"\vWriteReport\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -2388,7 +2445,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xab\x06\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xcc\a\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -2415,7 +2472,12 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\roffers_backup\x18+ \x01(\bR\foffersBackup\x12!\n" +
 	"\fbackup_epoch\x18, \x01(\x04R\vbackupEpoch\x12\x17\n" +
 	"\ais_idle\x182 \x01(\bR\x06isIdle\x12!\n" +
-	"\fis_congested\x183 \x01(\bR\visCongested\"a\n" +
+	"\fis_congested\x183 \x01(\bR\visCongested\x12!\n" +
+	"\fis_saturated\x184 \x01(\bR\visSaturated\x120\n" +
+	"\x14is_saturation_shared\x185 \x01(\bR\x12isSaturationShared\x12\x1f\n" +
+	"\vsheds_agent\x186 \x01(\bR\n" +
+	"shedsAgent\x12)\n" +
+	"\x10accepts_transfer\x187 \x01(\bR\x0facceptsTransfer\"a\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\x12\x1d\n" +

@@ -92,6 +92,8 @@ func (m *Probe) CloneVT() *Probe {
 	r.BackupEpoch = m.BackupEpoch
 	r.FirstBackup = m.FirstBackup
 	r.ReportsSwitch = m.ReportsSwitch
+	r.RequestsTransfer = m.RequestsTransfer
+	r.HasFailedMaster = m.HasFailedMaster
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -171,6 +173,10 @@ func (m *Status) CloneVT() *Status {
 	r.BackupEpoch = m.BackupEpoch
 	r.IsIdle = m.IsIdle
 	r.IsCongested = m.IsCongested
+	r.IsSaturated = m.IsSaturated
+	r.IsSaturationShared = m.IsSaturationShared
+	r.ShedsAgent = m.ShedsAgent
+	r.AcceptsTransfer = m.AcceptsTransfer
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -768,6 +774,12 @@ func (this *Probe) EqualVT(that *Probe) bool {
 	if this.ReportsSwitch != that.ReportsSwitch {
 		return false
 	}
+	if this.RequestsTransfer != that.RequestsTransfer {
+		return false
+	}
+	if this.HasFailedMaster != that.HasFailedMaster {
+		return false
+	}
 	if this.DeferredVersion != that.DeferredVersion {
 		return false
 	}
@@ -912,6 +924,18 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.IsCongested != that.IsCongested {
+		return false
+	}
+	if this.IsSaturated != that.IsSaturated {
+		return false
+	}
+	if this.IsSaturationShared != that.IsSaturationShared {
+		return false
+	}
+	if this.ShedsAgent != that.ShedsAgent {
+		return false
+	}
+	if this.AcceptsTransfer != that.AcceptsTransfer {
 		return false
 	}
 	if this.SessionCount != that.SessionCount {
@@ -1752,6 +1776,30 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.HasFailedMaster {
+		i--
+		if m.HasFailedMaster {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.RequestsTransfer {
+		i--
+		if m.RequestsTransfer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ReportsSwitch {
 		i--
 		if m.ReportsSwitch {
@@ -2049,6 +2097,54 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.AcceptsTransfer {
+		i--
+		if m.AcceptsTransfer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.ShedsAgent {
+		i--
+		if m.ShedsAgent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.IsSaturationShared {
+		i--
+		if m.IsSaturationShared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.IsSaturated {
+		i--
+		if m.IsSaturated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsCongested {
 		i--
@@ -3606,6 +3702,12 @@ func (m *Probe) SizeVT() (n int) {
 	if m.ReportsSwitch {
 		n += 3
 	}
+	if m.RequestsTransfer {
+		n += 3
+	}
+	if m.HasFailedMaster {
+		n += 3
+	}
 	if m.DeferredVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredVersion))
 	}
@@ -3722,6 +3824,18 @@ func (m *Status) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsCongested {
+		n += 3
+	}
+	if m.IsSaturated {
+		n += 3
+	}
+	if m.IsSaturationShared {
+		n += 3
+	}
+	if m.ShedsAgent {
+		n += 3
+	}
+	if m.AcceptsTransfer {
 		n += 3
 	}
 	if m.SessionCount != 0 {
@@ -5024,6 +5138,46 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReportsSwitch = bool(v != 0)
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestsTransfer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequestsTransfer = bool(v != 0)
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailedMaster", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFailedMaster = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeferredVersion", wireType)
@@ -5733,6 +5887,86 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCongested = bool(v != 0)
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSaturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSaturated = bool(v != 0)
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSaturationShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSaturationShared = bool(v != 0)
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedsAgent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShedsAgent = bool(v != 0)
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsTransfer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsTransfer = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionCount", wireType)

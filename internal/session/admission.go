@@ -42,11 +42,11 @@ func (srv *Server) hasRoom(status *protocol.Status) bool {
 
 // keepsUp reports whether the controller is current, and sends its present agents' changes in time.
 func (srv *Server) keepsUp() bool {
-	return !srv.isLagging() && srv.sender.unsentAge < protocol.LagLimit && srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount
+	return !srv.isLagging() && !srv.getLoad().IsSaturated && srv.sender.unsentAge < protocol.LagLimit && srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount
 }
 
 // admitSession returns nil if the controller takes one more session. A full one still takes agents that have found no
-// other, one batch of Acquires at a time, but only while it keeps up. The caller holds mutex.
+// other, one batch of Acquires at a time, but only while it keeps up and the masters do. The caller holds mutex.
 func (srv *Server) admitSession(hello *protocol.Hello) *protocol.Refusal {
 	if len(hello.Hypervisor) > protocol.MaxHypervisorLength {
 		return &protocol.Refusal{
@@ -57,7 +57,7 @@ func (srv *Server) admitSession(hello *protocol.Hello) *protocol.Refusal {
 	if srv.hasRoom(srv.verdicts.Load()) || srv.sessions[hello.Hypervisor] != nil {
 		return nil
 	}
-	if hello.LastResort && srv.keepsUp() && len(srv.acquiring) < maxAcquireBatchSize {
+	if hello.LastResort && srv.keepsUp() && !srv.getLoad().IsShared && len(srv.acquiring) < maxAcquireBatchSize {
 		return nil
 	}
 	return &protocol.Refusal{

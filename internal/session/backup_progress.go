@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/session/backup"
+	"github.com/nalora-cloud/holdfast/internal/session/saturation"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -60,6 +61,8 @@ type backedUpMaster struct {
 	gap atomic.Pointer[gap]
 	// isInTime means that it reports and is not late. isStalled means that it is late by stalledLag or more.
 	isInTime, isStalled atomic.Bool
+	// load is from the last report.
+	load reportedLoad
 }
 
 // gap is immutable. A late master has sent the changes up to sentVersion, and those up to deliveredVersion have arrived.
@@ -106,6 +109,7 @@ func (s *backupState) findMaster(name string) *backedUpMaster {
 // recordPublication follows each batch of publications. The caller holds Server.mutex.
 func (srv *Server) recordPublication(now time.Time) {
 	s := &srv.backups
+	srv.load.publicationCount.Add(1)
 	s.isOffered.Store(srv.store != nil && srv.featureVersion >= backupFeatureVersion && srv.config.Backup.SendReport != nil && srv.config.Tuning.BackupPolicy.IsEnabled())
 	if !s.isOffered.Load() {
 		return
@@ -135,7 +139,9 @@ func (srv *Server) recordSentVersion(now time.Time) {
 	s.sentVersion.Store(version)
 }
 
-func (srv *Server) offersBackup() bool { return srv.backups.isOffered.Load() && !srv.isLeaving() }
+func (srv *Server) offersBackup() bool {
+	return srv.backups.isOffered.Load() && !srv.isLeaving() && srv.getLoad().Share == saturation.FullShare
+}
 
 // ReceiveReport takes another controller's progress, and ignores any other packet. It does not wait for Server.mutex.
 func (srv *Server) ReceiveReport(packet []byte) {
@@ -149,7 +155,9 @@ func (srv *Server) ReceiveReport(packet []byte) {
 	if srv.backups.findMaster(report.Master) == nil {
 		srv.backups.masters.LoadOrStore(report.Master, &backedUpMaster{})
 	}
-	srv.backups.findMaster(report.Master).RecordReport(report.SentVersion, time.Now())
+	master := srv.backups.findMaster(report.Master)
+	master.load.store(report.Load)
+	master.RecordReport(report.SentVersion, time.Now())
 }
 
 // exchangeProgress runs until ctx ends, and never waits for Server.mutex. An idle server wakes once per backup.MaxReportInterval.
@@ -175,7 +183,7 @@ func (srv *Server) exchangeProgress(ctx context.Context) {
 		age, interval := now.Sub(reportedAt), max(progressInterval/2, time.Duration(s.controllerCount.Load())*reportIntervalPerController)
 		if s.hasAgents.Load() && (age >= backup.MaxReportInterval || isBusy && float64(age) >= float64(interval)*srv.packetLimiter.GetSlowdown()) {
 			reportedVersion, reportedAt = sentVersion, now
-			if packet := (backup.Report{Master: srv.config.Name, SentVersion: sentVersion}).Encode(srv.config.GetHistory(), srv.config.GetClusterID()); packet != nil {
+			if packet := (backup.Report{Master: srv.config.Name, SentVersion: sentVersion, Load: srv.getLoad().Load}).Encode(srv.config.GetHistory(), srv.config.GetClusterID()); packet != nil {
 				srv.config.Backup.SendReport(packet)
 			}
 		}
@@ -195,7 +203,7 @@ func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPendin
 		s.congestedAt = now
 	}
 	// The send delay has no hold-down, because each stall of this process raises it once.
-	hasCapacity := now.Sub(s.congestedAt) > congestionHoldDown && srv.GetSendDelay() < backup.MaxThreshold
+	hasCapacity := now.Sub(s.congestedAt) > congestionHoldDown && srv.GetSendDelay() < backup.MaxThreshold && !srv.getLoad().IsSaturated
 	s.lacksCapacity.Store(!hasCapacity)
 	threshold, masters, lateCount := max(time.Duration(s.threshold.Load()), backup.MinThreshold), make([]*backup.Master, 0, 64), 0
 	for name, value := range s.masters.Range {

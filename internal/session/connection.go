@@ -84,6 +84,8 @@ type connection struct {
 	hasReportedTransfer, isKnownAsQueued bool
 	// hasPendingStatus makes a heartbeat due.
 	hasPendingStatus bool
+	// isShed is Status.sheds_agent of the last heartbeat.
+	isShed bool
 	// frames holds the encoded control frames that the sender has yet to send.
 	frames           []byte
 	lastStatus       time.Time
@@ -260,16 +262,19 @@ func (srv *Server) fillStatus(status *protocol.Status) *protocol.Status {
 	}
 	var backlog time.Duration
 	if staleness > reportedStaleness && srv.config.GetBacklog != nil {
-		backlog = min(srv.config.GetBacklog(), staleness, time.Hour)
+		backlog, _ = srv.config.GetBacklog()
+		backlog = min(backlog, staleness, time.Hour)
 	}
-	verdicts := srv.verdicts.Load()
+	verdicts, load := srv.verdicts.Load(), srv.getLoad()
 	*status = protocol.Status{
-		IsCongested:     srv.isLinkOverloaded.Load(),
-		BacklogMs:       uint32(backlog.Milliseconds()),
-		Suspects:        verdicts.GetSuspects(),
-		DetectsFailures: verdicts.GetDetectsFailures(),
-		StalenessMs:     uint32(min(staleness, time.Hour).Milliseconds()),
-		CurrentMs:       uint32(min(currentFor, time.Hour).Milliseconds()),
+		IsSaturated:        load.IsSaturated,
+		IsSaturationShared: load.IsShared,
+		IsCongested:        srv.isLinkOverloaded.Load(),
+		BacklogMs:          uint32(backlog.Milliseconds()),
+		Suspects:           verdicts.GetSuspects(),
+		DetectsFailures:    verdicts.GetDetectsFailures(),
+		StalenessMs:        uint32(min(staleness, time.Hour).Milliseconds()),
+		CurrentMs:          uint32(min(currentFor, time.Hour).Milliseconds()),
 	}
 	return status
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// A new connection takes about that many of the controller's packets.
 	packetsPerHandshake = 16
+	// A saturated controller accepts connections that many times more slowly.
+	saturatedHandshakeDivisor = 4
 	// maxAcceptDelay bounds the wait in the listener's queue, which leaves a handshake 2 s of the agent's timeout.
 	// The queue would otherwise grow to that timeout, and every turn would go to a connection that is about to close.
 	maxAcceptDelay = 3 * time.Second
@@ -36,6 +38,9 @@ func (srv *Server) observeLink(now time.Time) {
 		if srv.config.ReportOverload != nil {
 			srv.config.ReportOverload(isFillingLink)
 		}
+	}
+	if srv.getLoad().IsSaturated {
+		handshakeRate = min(handshakeRate, getPeakHandshakeRate()/saturatedHandshakeDivisor)
 	}
 	srv.handshakeLimiter.SetLimit(handshakeRate)
 }

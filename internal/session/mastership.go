@@ -94,7 +94,7 @@ func (srv *Server) checkHello(c *connection, hello *protocol.Hello) *protocol.Re
 	if srv.stopping.Load() {
 		return &protocol.Refusal{Reason: protocol.Refusal_REASON_UNAVAILABLE, Detail: "the controller is stopping"}
 	}
-	if srv.store == nil || srv.isLagging() && !hello.LastResort {
+	if srv.store == nil || srv.isLagging() && !hello.LastResort && !srv.sharesSaturation() {
 		return &protocol.Refusal{Reason: protocol.Refusal_REASON_UNAVAILABLE, Detail: "the controller's replica is not current"}
 	}
 	return srv.admitSession(hello)

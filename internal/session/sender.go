@@ -134,6 +134,7 @@ func (s *sender) startScan(now time.Time, status *protocol.Status) {
 	if !now.Before(s.nextBacklog) {
 		s.nextBacklog = now.Add(protocol.HeartbeatInterval)
 		s.measureBacklog(now)
+		srv.recordScan(now, s.unsentAge)
 		srv.isFull.Store(!srv.hasRoom(status))
 		srv.isOverloaded.Store(srv.isFull.Load() && (!srv.keepsUp() || srv.packetLimiter.IsOverloaded()))
 	}

@@ -59,8 +59,10 @@ type Config struct {
 	// GetReplicaLag returns the time since the replica was last proved current,
 	// and for how long it has been current without a gap. It must not block.
 	GetReplicaLag func() (staleness, currentFor time.Duration)
-	// GetBacklog, unless nil, returns protocol.Status.BacklogMs.
-	GetBacklog func() time.Duration
+	// GetBacklog, unless nil, returns protocol.Status.BacklogMs, and the part of it for which the entries have already arrived.
+	GetBacklog func() (backlog, applyBacklog time.Duration)
+	// ReportSaturation, unless nil, is called every saturation.SampleInterval while the controller is saturated.
+	ReportSaturation func()
 	// ReportOverload, unless nil, is called every 10 ms while the link is too slow for the deltas. See egress.PacketLimiter.GetRecentOverload.
 	ReportOverload func(isFillingLink bool)
 	// ProposeAcquire commits the requests as one log entry. After an error it is called again.
@@ -107,6 +109,7 @@ type Server struct {
 	frameBudget      frameBudget
 	versionReports   versionReportTable
 	backups          backupState
+	load             loadState
 	returnLimiter    *rate.Limiter
 	leaveLimiter     *rate.Limiter
 	receiptLimiter   *rate.Limiter
@@ -181,6 +184,7 @@ func NewServer(config Config) *Server {
 	}
 	server.sender = newSender(server)
 	server.backups.initialize()
+	server.load.initialize()
 	return server
 }
 
@@ -194,6 +198,7 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 	group.Go(func() { srv.proposeAcquires(ctx) })
 	group.Go(func() { srv.sender.run(ctx) })
+	group.Go(func() { srv.sampleLoad(ctx) })
 	if srv.config.Backup.SendReport != nil && srv.config.Tuning.BackupPolicy.IsEnabled() {
 		group.Go(func() { srv.exchangeProgress(ctx) })
 		group.Go(func() { srv.subscribeBindings(ctx) })

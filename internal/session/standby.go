@@ -65,7 +65,8 @@ func (c *connection) answerProbe(probe *protocol.Probe) error {
 	status.Nonce = probe.Nonce
 	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(srv.getHistoryID(probe.SwitchVersion))
 	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.IsFull && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(srv.config.Name) &&
-		srv.holdDown.getStableDuration(time.Now()) >= srv.config.Tuning.HoldDown && srv.returnLimiter.Allow()
+		srv.holdDown.getStableDuration(time.Now()) >= srv.config.Tuning.HoldDown && srv.hasSpareCapacity() && srv.returnLimiter.Allow()
+	status.AcceptsTransfer = probe.RequestsTransfer && srv.admitTransfer(probe, status)
 	_, err := c.tls.Write(srv.encodeStandbyStatus(status))
 	c.standby.mutex.Unlock()
 	c.transport.waitUntilDrained()
@@ -86,6 +87,9 @@ func (c *connection) getStandbyStatus() *protocol.Status {
 		status.BackupEpoch = request.epoch
 	}
 	status.Leaving, status.IsFull, status.IsOverloaded = srv.isLeaving(), srv.isFull.Load(), srv.isOverloaded.Load()
+	status.ShedsAgent = c.isOutsideShare()
+	status.IsFull = status.IsFull || status.ShedsAgent
+	status.IsOverloaded = status.IsOverloaded || status.IsFull && (status.IsSaturated || status.IsSaturationShared)
 	if srv.hasState.Load() {
 		status.ClusterHash = protocol.HashClusterID(srv.config.GetClusterID())
 	}

@@ -56,7 +56,7 @@ type Progress struct {
 	ReplicationDelay time.Duration
 	// IsTransferring is set while large entries, a catch-up, a checkpoint or snapshots may fill the member's link.
 	IsTransferring bool
-	// IsOverloaded is set while the member's link is too slow for its present agents.
+	// IsOverloaded is set while the member's link or CPU is too slow for its present agents.
 	IsOverloaded bool
 	// CanVote is set if the member could vote in an election now.
 	CanVote bool

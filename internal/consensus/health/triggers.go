@@ -104,15 +104,25 @@ func (d *Detector) measureGroups() {
 	}
 }
 
-// getMedian returns the lower median of getValue over the live peers of g. A faulty minority cannot raise it.
+// getMedian returns the lower median of getValue over the live peers of g, or over its members if that
+// is higher: the non-voters may share a load that voters without agents lack. A faulty minority cannot raise it.
 func (d *Detector) getMedian(g *group, getValue func(*member) float64) float64 {
+	median := d.computeMedian(g.peers, 1, getValue)
+	if len(g.members) < len(g.peers) {
+		median = max(median, d.computeMedian(g.members, 2, getValue))
+	}
+	return median
+}
+
+// computeMedian returns 0 if fewer than minCount of members are live.
+func (d *Detector) computeMedian(members []*member, minCount int, getValue func(*member) float64) float64 {
 	values := make([]float64, 0, 64)
-	for _, m := range g.peers {
+	for _, m := range members {
 		if d.isReportCurrent(m) {
 			values = append(values, getValue(m))
 		}
 	}
-	if len(values) == 0 {
+	if len(values) < minCount {
 		return 0
 	}
 	slices.Sort(values)

@@ -51,6 +51,8 @@ type ReplicaLag struct {
 	RoundStartedAt time.Duration
 	// AnsweredRoundStartedAt is the start of the last round that a leader has answered, applied or not.
 	AnsweredRoundStartedAt time.Duration
+	// ReceivedRoundStartedAt is the start of the last round whose entries had arrived at the last tick, applied or not.
+	ReceivedRoundStartedAt time.Duration
 	// CurrentSince is the last time that staleness fell below MaxStaleness.
 	CurrentSince time.Duration
 	// DistanceAllowance is the staleness that the length of the paths explains. It does not count towards MaxStaleness.

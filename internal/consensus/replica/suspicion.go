@@ -47,10 +47,10 @@ type suspicionState struct {
 	// attempts are the last two attempts to replace a leader, oldest first.
 	attempts [2]replacementAttempt
 
-	transferringUntil              time.Duration
-	fullLinkUntil, overloadedUntil time.Duration
-	transferByteCount              uint64
-	checkpointSendCount            int
+	transferringUntil                              time.Duration
+	fullLinkUntil, overloadedUntil, saturatedUntil time.Duration
+	transferByteCount                              uint64
+	checkpointSendCount                            int
 }
 
 type replacementAttempt struct {
@@ -108,11 +108,12 @@ func (r *Replica) measureProgress() health.Progress {
 	r.measuredAt = r.realNow
 	r.sampleBacklog()
 	r.measureDistance()
+	r.replicaLag.ReceivedRoundStartedAt = r.findReceivedRound()
 	return health.Progress{
 		SyncDelay: r.getWriteAge(), ApplyDelay: r.getBacklogAge(), ReplicationDelay: r.getReplicationDelay(),
 		SyncDurations:  r.syncDurations,
 		IsTransferring: r.now < max(r.transferringUntil, r.fullLinkUntil) || r.hasBulkTraffic(tickInterval),
-		IsOverloaded:   r.now < r.overloadedUntil,
+		IsOverloaded:   r.now < max(r.overloadedUntil, r.saturatedUntil),
 		CanVote:        r.raft != nil && r.isVotingMember(),
 		CommitIndex:    r.state.CommitIndex,
 	}
@@ -120,13 +121,18 @@ func (r *Replica) measureProgress() health.Progress {
 
 // getReplicationDelay is the staleness that this replica would have if it were near and applied entries at once.
 func (r *Replica) getReplicationDelay() time.Duration {
+	return max(0, r.realNow-r.replicaLag.ReceivedRoundStartedAt-r.replicaLag.DistanceAllowance)
+}
+
+// findReceivedRound returns the start of the last round whose entries have arrived.
+func (r *Replica) findReceivedRound() time.Duration {
 	confirmedAt := r.replicaLag.RoundStartedAt
 	for _, round := range r.readRounds {
 		if round.index != 0 && round.index <= r.state.CommitIndex {
 			confirmedAt = round.startedAt
 		}
 	}
-	return max(0, r.realNow-confirmedAt-r.replicaLag.DistanceAllowance)
+	return confirmedAt
 }
 
 // recordTransfer notes a message that was sent or received.
@@ -150,6 +156,12 @@ func (r *Replica) ReportOverload(isFillingLink bool) {
 	if isFillingLink {
 		r.fullLinkUntil = r.overloadedUntil
 	}
+}
+
+// ReportSaturation tells the detector that the member lags because of its own work. The caller repeats it every 50 ms.
+func (r *Replica) ReportSaturation() {
+	const validity = 500 * time.Millisecond // The caller's timers may be late.
+	r.saturatedUntil = r.now + validity
 }
 
 func (r *Replica) setSuspects(suspects []health.Suspect) {

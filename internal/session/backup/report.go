@@ -8,22 +8,39 @@ package backup
 import (
 	"crypto/hmac"
 	"encoding/binary"
+	"math"
+	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/loghistory"
+	"github.com/nalora-cloud/holdfast/internal/session/saturation"
 )
 
-// A report is a session ID of 0, the version, the master's name and a code that authenticates them.
-const reportHeaderSize = 16
+// A report is a session ID of 0, the version, the lag in milliseconds, the flags, the master's name and a code that authenticates them.
+const versionOffset, lagOffset, flagsOffset, reportHeaderSize = 8, 16, 18, 19
+
+const (
+	flagSaturated = 1 << iota
+	flagWeight
+)
 
 // Report says that Master has sent its agents all changes up to SentVersion.
 type Report struct {
 	Master      string
 	SentVersion uint64
+	Load        saturation.Load
 }
 
 // Encode returns the datagram, or nil if history has no key yet.
 func (r Report) Encode(history *loghistory.Table, clusterID string) []byte {
-	packet := append(binary.BigEndian.AppendUint64(make([]byte, 8, 64), r.SentVersion), r.Master...)
+	packet := append(make([]byte, reportHeaderSize, 64), r.Master...)
+	binary.BigEndian.PutUint64(packet[versionOffset:], r.SentVersion)
+	binary.BigEndian.PutUint16(packet[lagOffset:], uint16(min(r.Load.Lag.Milliseconds(), math.MaxUint16)))
+	if r.Load.IsSaturated {
+		packet[flagsOffset] |= flagSaturated
+	}
+	if r.Load.HasWeight {
+		packet[flagsOffset] |= flagWeight
+	}
 	if code := history.Authenticate(clusterID, packet); code != nil {
 		return append(packet, code...)
 	}
@@ -36,5 +53,8 @@ func DecodeReport(packet []byte, history *loghistory.Table, clusterID string) (r
 	if size <= reportHeaderSize || binary.BigEndian.Uint64(packet) != 0 || !hmac.Equal(packet[size:], history.Authenticate(clusterID, packet[:size])) {
 		return Report{}, false
 	}
-	return Report{string(packet[reportHeaderSize:size]), binary.BigEndian.Uint64(packet[8:])}, true
+	return Report{string(packet[reportHeaderSize:size]), binary.BigEndian.Uint64(packet[versionOffset:]), saturation.Load{
+		Lag:         time.Duration(binary.BigEndian.Uint16(packet[lagOffset:])) * time.Millisecond,
+		IsSaturated: packet[flagsOffset]&flagSaturated != 0, HasWeight: packet[flagsOffset]&flagWeight != 0,
+	}}, true
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -43,6 +44,8 @@ const (
 type load struct {
 	*node
 	client *client.Client
+	// interval is the time between two changes.
+	interval atomic.Int64
 
 	mutex sync.Mutex
 	// changes are in the order of their start.
@@ -63,6 +66,7 @@ func (w *world) newLoad() *load {
 	for _, c := range w.controllers {
 		config.Endpoints = append(config.Endpoints, c.getAddress(apiPort))
 	}
+	l.interval.Store(int64(changeInterval))
 	var err error
 	l.client, err = client.New(config)
 	require.NoError(w.t, err)
@@ -134,7 +138,7 @@ func (l *load) run(ctx context.Context) {
 		}()
 	}
 	defer close(backlog)
-	for count := 0; wait.Sleep(ctx, changeInterval) == nil; count++ {
+	for count := 0; wait.Sleep(ctx, time.Duration(l.interval.Load())) == nil; count++ {
 		round := count / l.networkCount
 		started := &change{startedAt: time.Now(), operation: l.putPort(count%l.networkCount, round%l.portsPerNetwork, 1+round/l.portsPerNetwork)}
 		l.mutex.Lock()

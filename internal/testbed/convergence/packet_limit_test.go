@@ -25,7 +25,6 @@ func checkSiteLossOnPacketLimitedLinks(t *testing.T, directory string) {
 		packetsPerSecond = 1600
 		// queueDuration is that of 500 packets at 13,000 packets/s.
 		queueDuration = 38 * time.Millisecond
-		deliveryBound = 5 * time.Second
 	)
 	w := newWorld(t, shape{voterCount: 3}, intentSize{hypervisorCount: 200, networkCount: 2, portsPerNetwork: 100}, directory)
 	defer w.network.Close()

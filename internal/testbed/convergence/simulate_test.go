@@ -36,6 +36,8 @@ type shape struct {
 	// utilization is the share of the busiest controller's link that the steady load uses.
 	utilization   float64
 	queueDuration time.Duration
+	// hasCPUCosts gives each controller a cpuModel.
+	hasCPUCosts bool
 }
 
 // simulate calls injectFaults on a cluster under load, and then requires convergence.

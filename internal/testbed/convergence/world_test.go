@@ -101,12 +101,17 @@ func (n *node) removeDirectories(names ...string) {
 type controllerNode struct {
 	*node
 	isVoter bool
+	// cpu is nil if computation takes no time.
+	cpu *cpuModel
 }
 
 func (w *world) createControllers(voterCount, nonVoterCount int) {
 	var members []consensus.Member
 	for index := range voterCount + nonVoterCount {
-		c := &controllerNode{w.newNode(pki.RoleController, fmt.Sprint("controller-", index)), index < voterCount}
+		c := &controllerNode{node: w.newNode(pki.RoleController, fmt.Sprint("controller-", index)), isVoter: index < voterCount}
+		if w.hasCPUCosts {
+			c.cpu = newCPUModel(func() int { return w.countAgents(c) })
+		}
 		w.controllers = append(w.controllers, c)
 		members = append(members, consensus.Member{
 			Name: c.name, Voter: c.isVoter, PeerAddress: c.getAddress(peerPort), APIAddress: c.getAddress(apiPort), AgentAddress: c.getAddress(agentPort),
@@ -130,12 +135,42 @@ func (c *controllerNode) start() {
 	for _, peer := range c.controllers {
 		config.Seeds = append(config.Seeds, peer.getAddress(peerPort))
 	}
-	c.startProcess(func(ctx context.Context) error { return controller.Run(ctx, config) })
+	c.startProcess(func(ctx context.Context) error {
+		if c.cpu != nil {
+			config.SimulatedCPU, ctx = c.cpu, sockets.WithNetwork(ctx, meteredNetwork{sockets.GetNetwork(ctx), c.cpu})
+		}
+		return controller.Run(ctx, config)
+	})
 }
 
 type hypervisor struct {
 	*node
 	table *memory.Switch
+	agent atomic.Pointer[agent.Agent]
+}
+
+// getAgentStatus returns the zero value before the first start.
+func (h *hypervisor) getAgentStatus() agent.Status {
+	if started := h.agent.Load(); started != nil {
+		return started.GetStatus()
+	}
+	return agent.Status{}
+}
+
+func (w *world) countAgents(master *controllerNode) (count int) {
+	for _, h := range w.hypervisors {
+		if h.getAgentStatus().Master == master.name {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *world) countMoves() (count int) {
+	for _, h := range w.hypervisors {
+		count += int(h.getAgentStatus().Moves)
+	}
+	return count
 }
 
 func (h *hypervisor) start() {
@@ -150,6 +185,7 @@ func (h *hypervisor) start() {
 		if err != nil {
 			return err
 		}
+		h.agent.Store(started)
 		return started.Run(ctx)
 	})
 }

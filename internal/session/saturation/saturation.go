@@ -1,0 +1,159 @@
+// Package saturation decides whether a controller has more work than it can do, and which share of its
+// agents it keeps. It performs no I/O and takes time as an argument. See journal/saturation.md.
+//
+// Every decision here is a hint, and breaks no promise if it is wrong.
+package saturation
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// SampleInterval is the period of Tracker.Update.
+	SampleInterval = 50 * time.Millisecond
+	// MaxLag is the lag up to which a controller takes more agents. It is saturated once
+	// confirmationCount samples in a row are above that, until holdDuration after the last of them.
+	MaxLag            = 100 * time.Millisecond
+	confirmationCount = 4
+	holdDuration      = time.Second
+	// A replica that has applied nothing of its backlog for progressTimeout is stuck, and its agents should leave.
+	progressTimeout = 2 * time.Second
+
+	// FullShare is the Share of a controller that keeps all of its agents.
+	FullShare = 8
+	// A controller whose lag is above MaxLag plus outlierFactor times the others' median lowers its share by one in each
+	// sheddingInterval, unless it falls by 1/drainDivisor of the elapsed time. That median is the highest of the last medianMemory.
+	outlierFactor                  = 3
+	sheddingInterval, drainDivisor = 250 * time.Millisecond, 8
+	medianMemory                   = 2 * time.Second
+	// A lag that begins above minCatchUpLag is from a pause, a partition or a restart, and says nothing about the capacity.
+	minCatchUpLag = time.Second
+	// The share rises by one in each recovery interval without lag. That doubles, up to maxRecoveryInterval, if the controller
+	// has to shed again after a rise, within relapseDuration.
+	minRecoveryInterval, maxRecoveryInterval = 2 * time.Second, time.Minute
+	relapseDuration                          = 30 * time.Second
+)
+
+// Load is what a controller reports to the others.
+type Load struct {
+	// Lag is how long a committed change waits until the controller sends it.
+	Lag         time.Duration
+	IsSaturated bool
+	// HasWeight is false if the controller is drained, stopping or without weight.
+	HasWeight bool
+}
+
+// Sample is one measurement of a controller.
+type Sample struct {
+	// Lag is Load.Lag. LocalLag is the part in which the change has arrived, and waits for this controller's work.
+	Lag, LocalLag time.Duration
+	// StuckDuration is the time for which the controller has had entries to apply, and has applied none.
+	StuckDuration time.Duration
+	HasWeight     bool
+	// Others has the controllers that report and have no verdict.
+	Others []Load
+}
+
+// State is the immutable result of a sample.
+type State struct {
+	Load
+	// IsShared means that most masters with a weight are saturated, and at least two, so moving agents cannot help.
+	IsShared bool
+	// Share, from 0 to FullShare, is the part of its weight that the controller can serve.
+	Share int
+	// MedianLag is the lower median over the masters with a weight, and MaxLag their highest.
+	MedianLag, MaxLag time.Duration
+}
+
+// Keeps reports whether the agent whose uniform hash is agentHash is within the share.
+func (s *State) Keeps(agentHash uint64) bool { return int(agentHash%FullShare) < s.Share }
+
+// Tracker is one controller's history. The zero value has the full share.
+type Tracker struct {
+	// isCatchingUp means that the present lag has begun with an outage.
+	isCatchingUp          bool
+	laggingCount          int
+	laggedAt, saturatedAt time.Time
+	// peakMedian is the others' median lag at peakMedianAt.
+	peakMedian   time.Duration
+	peakMedianAt time.Time
+
+	lostShare int
+	// peakLag is a maximum of the local lag that falls at the least rate of draining. The lag itself falls in steps, one for each batch.
+	peakLag                     time.Duration
+	sampledAt, shedAt, raisedAt time.Time
+	recoveryInterval            time.Duration
+}
+
+// Update takes the next sample.
+func (t *Tracker) Update(now time.Time, sample Sample) *State {
+	if t.laggingCount++; sample.LocalLag <= MaxLag {
+		t.laggingCount = 0
+	} else {
+		t.laggedAt = now
+	}
+	if t.laggingCount == 1 {
+		t.isCatchingUp = sample.Lag > minCatchUpLag
+	}
+	if t.laggingCount >= confirmationCount {
+		t.saturatedAt = now
+	}
+	isStuck := sample.StuckDuration > progressTimeout
+	state := &State{Load: Load{sample.Lag, now.Sub(t.saturatedAt) < holdDuration && !isStuck, sample.HasWeight}}
+
+	var lags []time.Duration
+	saturatedCount := 0
+	for _, load := range append(sample.Others, state.Load) {
+		if load.HasWeight {
+			lags = append(lags, load.Lag)
+			if load.IsSaturated {
+				saturatedCount++
+			}
+		}
+	}
+	otherLags := slices.Clone(lags)
+	if sample.HasWeight {
+		otherLags = otherLags[:len(lags)-1]
+	}
+	state.IsShared, state.MedianLag = saturatedCount > max(1, len(lags)/2), computeLowerMedian(lags)
+	if len(lags) > 0 {
+		state.MaxLag = slices.Max(lags)
+	}
+	if median := computeLowerMedian(otherLags); median >= t.peakMedian || now.Sub(t.peakMedianAt) > medianMemory {
+		t.peakMedian, t.peakMedianAt = median, now
+	}
+	isOutlier := len(otherLags) > 0 && !state.IsShared && !t.isCatchingUp && sample.LocalLag > MaxLag+outlierFactor*t.peakMedian
+	t.updateShare(now, sample.LocalLag, isOutlier)
+	state.Share = FullShare - t.lostShare
+	return state
+}
+
+// computeLowerMedian sorts lags, and returns 0 if there are none.
+func computeLowerMedian(lags []time.Duration) time.Duration {
+	if len(lags) == 0 {
+		return 0
+	}
+	slices.Sort(lags)
+	return lags[(len(lags)-1)/2]
+}
+
+func (t *Tracker) updateShare(now time.Time, lag time.Duration, isOutlier bool) {
+	t.peakLag, t.sampledAt = max(lag, t.peakLag-now.Sub(t.sampledAt)/drainDivisor), now
+	if isDraining := lag < t.peakLag; isOutlier && !isDraining && t.laggingCount >= confirmationCount && now.Sub(t.shedAt) >= sheddingInterval {
+		t.lowerShare(now)
+	}
+	if t.lostShare > 0 && now.Sub(t.laggedAt) >= t.recoveryInterval && now.Sub(t.raisedAt) >= t.recoveryInterval {
+		t.lostShare, t.raisedAt = t.lostShare-1, now
+	}
+}
+
+func (t *Tracker) lowerShare(now time.Time) {
+	switch {
+	case t.lostShare == 0 && now.Sub(t.raisedAt) > relapseDuration:
+		t.recoveryInterval = minRecoveryInterval
+	case t.raisedAt.After(t.shedAt):
+		t.recoveryInterval = min(2*t.recoveryInterval, maxRecoveryInterval)
+	}
+	t.lostShare, t.shedAt = min(t.lostShare+1, FullShare), now
+}
