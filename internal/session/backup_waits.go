@@ -29,12 +29,12 @@ func (srv *Server) WaitThroughBackups(ctx context.Context, version uint64, hyper
 		}
 		return connections[hypervisor]
 	})
-	srv.mutex.Lock()
-	defer srv.mutex.Unlock()
-	for _, hypervisor := range reached {
-		if health := connections[hypervisor].probe.Health; health != nil {
-			conditions = append(conditions, Condition{Hypervisor: hypervisor, Health: health})
+	srv.mutex.Run(func() {
+		for _, hypervisor := range reached {
+			if health := connections[hypervisor].probe.Health; health != nil {
+				conditions = append(conditions, Condition{Hypervisor: hypervisor, Health: health})
+			}
 		}
-	}
+	})
 	return reached, conditions
 }

@@ -139,7 +139,7 @@ func (srv *Server) serveConnection(ctx context.Context, raw net.Conn) {
 		connlimit.Protect(raw, c.hypervisor)
 		defer srv.config.Credentials.WatchPeer(c.tls.ConnectionState(), cancel)()
 		err = c.readFrames()
-		c.unregister()
+		srv.mutex.Run(c.unregister)
 	}
 	srv.config.Credentials.GetRefusalLog().Record(srv.config.Logger, "agent", c.address, err, "hypervisor", c.hypervisor)
 }
@@ -160,21 +160,21 @@ func (c *connection) register() error {
 		return err
 	}
 	srv := c.server
-	srv.mutex.Lock()
-	defer srv.mutex.Unlock()
 	c.hypervisor = identity.Name
-	if srv.revoked[c.hypervisor] {
-		return errors.New("the agent's identity is revoked")
-	}
-	srv.sender.connections = append(srv.sender.connections, c)
-	c.write(srv.encodeWelcome())
-	return nil
+	srv.mutex.Run(func() {
+		if srv.revoked[c.hypervisor] {
+			err = errors.New("the agent's identity is revoked")
+			return
+		}
+		srv.sender.connections = append(srv.sender.connections, c)
+		c.write(srv.encodeWelcome())
+	})
+	return err
 }
 
+// unregister requires Server.mutex.
 func (c *connection) unregister() {
 	srv := c.server
-	srv.mutex.Lock()
-	defer srv.mutex.Unlock()
 	c.end(nil)
 	c.releaseSubscriber()
 	srv.streams.Delete(c.stream.GetSessionID())

@@ -10,8 +10,6 @@ const holderSearchSteps = 1024
 // FindHolders visits the pending partitions of search, and all that contain them.
 func (srv *Server) FindHolders(search *view.HolderSearch) {
 	for srv.hasState.Load() && len(search.Pending) > 0 {
-		srv.mutex.Lock()
-		srv.store.AdvanceSearch(search, holderSearchSteps)
-		srv.mutex.Unlock()
+		srv.mutex.Run(func() { srv.store.AdvanceSearch(search, holderSearchSteps) })
 	}
 }

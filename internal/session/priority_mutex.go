@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// maxBatchDuration is the time after which runBatch lets the callers with priority in.
-const maxBatchDuration = time.Millisecond
+// A batch lets the callers with priority in after half of its wait for the lock, within these
+// bounds. With a fixed time, its share would shrink as theirs grows. See journal/region.md.
+const minBatchDuration, maxBatchDuration = time.Millisecond, 4 * time.Millisecond
 
 // priorityMutex lets the apply loop and the sender overtake the connections' goroutines, of which
 // hundreds wait at once when a fleet returns. Each level admits one waiter to the next.
@@ -37,13 +38,21 @@ func (m *priorityMutex) Run(function func()) {
 	<-done
 }
 
-func (m *priorityMutex) runBatch() {
+// LockForBatch is Lock, and returns the time until which the caller may go on with a batch of short operations.
+func (m *priorityMutex) LockForBatch() (deadline time.Time) {
+	start := time.Now()
 	m.Lock()
+	now := time.Now()
+	return now.Add(min(max(now.Sub(start)/2, minBatchDuration), maxBatchDuration))
+}
+
+func (m *priorityMutex) runBatch() {
+	deadline := m.LockForBatch()
 	m.queueMutex.Lock()
 	calls := m.queue
 	m.queueMutex.Unlock()
 	count := 0
-	for start := time.Now(); count == 0 || count < len(calls) && time.Since(start) < maxBatchDuration; count++ {
+	for ; count == 0 || count < len(calls) && time.Now().Before(deadline); count++ {
 		calls[count].function()
 	}
 	m.Unlock()
@@ -59,7 +68,7 @@ func (m *priorityMutex) runBatch() {
 	clear(calls[:count])
 }
 
-// Lock waits behind all other callers.
+// Lock waits behind all other callers. Under load it admits only about 50 a second, so what each agent or API call does must use Run.
 func (m *priorityMutex) Lock() {
 	m.ordinary.Lock()
 	defer m.ordinary.Unlock()

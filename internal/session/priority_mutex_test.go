@@ -69,7 +69,7 @@ func TestLongBatchLetsAPriorityCallerIn(t *testing.T) {
 	finishedCount := 0
 	mutex.LockWithPriority()
 	for range callerCount {
-		callers.Go(func() { mutex.Run(func() { time.Sleep(5 * maxBatchDuration); finishedCount++ }) })
+		callers.Go(func() { mutex.Run(func() { time.Sleep(maxBatchDuration); finishedCount++ }) })
 	}
 	require.Eventually(t, func() bool {
 		mutex.queueMutex.Lock()

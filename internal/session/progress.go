@@ -176,19 +176,19 @@ func (srv *Server) WaitForVersion(ctx context.Context, version uint64, hyperviso
 func (srv *Server) waitForConnections(ctx context.Context, version uint64, hypervisors []string, findConnection func(string) *connection) (reached []string) {
 	w := &waiter{version: version, done: make(chan struct{})}
 	var pending []*connection
-	srv.mutex.Lock()
-	for _, hypervisor := range hypervisors {
-		switch c := findConnection(hypervisor); {
-		case c == nil, c.probe.DuplicateIdentity:
-		case c.probe.Version >= version:
-			w.reached = append(w.reached, hypervisor)
-		default:
-			c.waiters, pending = append(c.waiters, w), append(pending, c)
-			c.schedule()
+	srv.mutex.Run(func() {
+		for _, hypervisor := range hypervisors {
+			switch c := findConnection(hypervisor); {
+			case c == nil, c.probe.DuplicateIdentity:
+			case c.probe.Version >= version:
+				w.reached = append(w.reached, hypervisor)
+			default:
+				c.waiters, pending = append(c.waiters, w), append(pending, c)
+				c.schedule()
+			}
 		}
-	}
-	w.remaining = len(pending)
-	srv.mutex.Unlock()
+		w.remaining = len(pending)
+	})
 	if len(pending) == 0 {
 		return w.reached
 	}
@@ -196,21 +196,22 @@ func (srv *Server) waitForConnections(ctx context.Context, version uint64, hyper
 	case <-w.done:
 	case <-ctx.Done():
 	}
-	srv.mutex.Lock()
-	defer srv.mutex.Unlock()
-	for _, c := range pending {
-		c.waiters = slices.DeleteFunc(c.waiters, func(other *waiter) bool { return other == w })
-	}
+	srv.mutex.Run(func() {
+		for _, c := range pending {
+			c.waiters = slices.DeleteFunc(c.waiters, func(other *waiter) bool { return other == w })
+		}
+	})
 	return w.reached
 }
 
 // FindDuplicates returns those of hypervisors whose session here reports that another agent uses its identity.
-func (srv *Server) FindDuplicates(hypervisors []string) []string {
-	srv.mutex.Lock()
-	defer srv.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(hypervisors), func(name string) bool {
-		return srv.sessions[name] == nil || !srv.sessions[name].probe.DuplicateIdentity
+func (srv *Server) FindDuplicates(hypervisors []string) (duplicates []string) {
+	srv.mutex.Run(func() {
+		duplicates = slices.DeleteFunc(slices.Clone(hypervisors), func(name string) bool {
+			return srv.sessions[name] == nil || !srv.sessions[name].probe.DuplicateIdentity
+		})
 	})
+	return duplicates
 }
 
 // needsProbe reports whether a waiter needs a report that the agent has not been asked for.
@@ -248,12 +249,12 @@ type Condition struct {
 
 // ListConditions returns those of hypervisors that have a session here and something to report.
 func (srv *Server) ListConditions(hypervisors []string) (conditions []Condition) {
-	srv.mutex.Lock()
-	defer srv.mutex.Unlock()
-	for _, hypervisor := range hypervisors {
-		if c := srv.sessions[hypervisor]; c != nil && (c.probe.HoldReason != "" || c.probe.SwitchError != "" || c.probe.Health != nil) {
-			conditions = append(conditions, Condition{hypervisor, c.probe.HoldReason, c.probe.SwitchError, c.probe.Health})
+	srv.mutex.Run(func() {
+		for _, hypervisor := range hypervisors {
+			if c := srv.sessions[hypervisor]; c != nil && (c.probe.HoldReason != "" || c.probe.SwitchError != "" || c.probe.Health != nil) {
+				conditions = append(conditions, Condition{hypervisor, c.probe.HoldReason, c.probe.SwitchError, c.probe.Health})
+			}
 		}
-	}
+	})
 	return conditions
 }

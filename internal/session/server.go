@@ -152,10 +152,12 @@ type Server struct {
 	versions epochHistory
 	// acquiring holds the connections with an open Hello, by nonce.
 	acquiring map[uint64]*connection
-	// subscriptionQueue is empty unless a goroutine runs subscribeQueued.
-	subscriptionQueue []*connection
-	acquireQueue      []Acquire
-	statistics        Statistics
+	// subscriptionQueue and releasedSubscribers are empty unless a goroutine runs serveSubscriptions.
+	subscriptionQueue   []*connection
+	releasedSubscribers []*view.Subscriber
+	servesSubscriptions bool
+	acquireQueue        []Acquire
+	statistics          Statistics
 }
 
 // NewServer returns a server without state. It refuses agents until Publish or Reset is called.
@@ -298,6 +300,7 @@ func (srv *Server) Reset(version uint64, state *view.State) {
 		c.subscriber = nil
 		c.detachBinding()
 	}
+	srv.releasedSubscribers = nil
 	srv.store, srv.clusterID, srv.versions = store, clusterID, srv.versions.recordVersion(version, time.Now())
 	srv.hasState.Store(true)
 	srv.recordPublication(time.Now())
@@ -375,12 +378,12 @@ func (srv *Server) Drain(ctx context.Context) error {
 
 // GetAffectedHypervisors is view.Store.GetAffectedHypervisors.
 func (srv *Server) GetAffectedHypervisors(version uint64) (hypervisors []string, known bool) {
-	srv.mutex.Lock()
-	defer srv.mutex.Unlock()
-	if srv.store == nil {
-		return nil, false
-	}
-	return srv.store.GetAffectedHypervisors(version)
+	srv.mutex.Run(func() {
+		if srv.store != nil {
+			hypervisors, known = srv.store.GetAffectedHypervisors(version)
+		}
+	})
+	return hypervisors, known
 }
 
 // GetRecords returns the view of any hypervisor, and its version.

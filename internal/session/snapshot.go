@@ -104,24 +104,3 @@ func (srv *Server) recordSnapshotFallback(c *connection, reason string) {
 		srv.config.Logger.Warn("sending whole partitions instead of patches", "hypervisor", c.hypervisor, "reason", reason, "count", count)
 	}
 }
-
-// releaseSubscriber unsubscribes c in the background. The caller holds Server.mutex.
-func (c *connection) releaseSubscriber() {
-	c.server.unsubscribe(c.subscriber)
-	c.subscriber = nil
-}
-
-// unsubscribe removes subscriber, unless it is nil, in the background. The caller holds Server.mutex.
-func (srv *Server) unsubscribe(subscriber *view.Subscriber) {
-	if subscriber == nil {
-		return
-	}
-	store := srv.store
-	go func() {
-		srv.subscriptionMutex.Lock()
-		defer srv.subscriptionMutex.Unlock()
-		srv.mutex.Lock()
-		defer srv.mutex.Unlock()
-		store.Unsubscribe(subscriber)
-	}()
-}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"runtime"
+	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
@@ -15,25 +16,51 @@ func (srv *Server) queueSubscription(c *connection) {
 		return
 	}
 	c.awaitsSubscription, srv.subscriptionQueue = true, append(srv.subscriptionQueue, c)
-	if len(srv.subscriptionQueue) == 1 {
-		go srv.subscribeQueued()
+	srv.startServingSubscriptions()
+}
+
+// releaseSubscriber unsubscribes c in the background. The caller holds Server.mutex.
+func (c *connection) releaseSubscriber() {
+	c.server.unsubscribe(c.subscriber)
+	c.subscriber = nil
+}
+
+// unsubscribe removes subscriber, unless it is nil, in the background. The caller holds Server.mutex.
+func (srv *Server) unsubscribe(subscriber *view.Subscriber) {
+	if subscriber != nil {
+		srv.releasedSubscribers = append(srv.releasedSubscribers, subscriber)
+		srv.startServingSubscriptions()
 	}
 }
 
-// subscribeQueued empties the queue. It makes many subscriptions per acquisition of the lock,
-// because in a failover the wait for the lock is longer than a subscription. See journal/handover.md.
-func (srv *Server) subscribeQueued() {
-	for isEmpty := false; !isEmpty; {
-		srv.subscriptionMutex.Lock()
-		srv.mutex.Lock()
-		batch := srv.subscriptionQueue[:min(len(srv.subscriptionQueue), subscriptionsPerCore*runtime.GOMAXPROCS(0))]
-		srv.subscribeBatch(batch)
-		clear(batch)
-		srv.subscriptionQueue = srv.subscriptionQueue[len(batch):]
-		isEmpty = len(srv.subscriptionQueue) == 0
-		srv.mutex.Unlock()
-		srv.subscriptionMutex.Unlock()
+func (srv *Server) startServingSubscriptions() {
+	if !srv.servesSubscriptions {
+		srv.servesSubscriptions = true
+		go func() {
+			for srv.serveSubscriptions() {
+			}
+		}()
 	}
+}
+
+// serveSubscriptions takes a batch from each queue, and reports whether more is left. It does many per acquisition of the lock,
+// because in a failover the wait for the lock is longer than a subscription. See journal/handover.md.
+func (srv *Server) serveSubscriptions() bool {
+	srv.subscriptionMutex.Lock()
+	defer srv.subscriptionMutex.Unlock()
+	deadline := srv.mutex.LockForBatch()
+	defer srv.mutex.Unlock()
+	batch := srv.subscriptionQueue[:min(len(srv.subscriptionQueue), subscriptionsPerCore*runtime.GOMAXPROCS(0))]
+	srv.subscribeBatch(batch)
+	clear(batch)
+	srv.subscriptionQueue = srv.subscriptionQueue[len(batch):]
+	// A site's sessions end together, and the agents that wait for a subscription do not wait for those.
+	for isFirst := true; len(srv.releasedSubscribers) > 0 && (isFirst || len(batch) == 0 && time.Now().Before(deadline)); isFirst = false {
+		srv.store.Unsubscribe(srv.releasedSubscribers[0])
+		srv.releasedSubscribers[0], srv.releasedSubscribers = nil, srv.releasedSubscribers[1:]
+	}
+	srv.servesSubscriptions = len(srv.subscriptionQueue)+len(srv.releasedSubscribers) > 0
+	return srv.servesSubscriptions
 }
 
 // subscribeBatch gives a subscriber to each connection that has an open or granted Hello and none yet.
