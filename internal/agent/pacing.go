@@ -163,7 +163,7 @@ func (t *table) isWriteDue(isChanged bool, miss *vswitch.Miss) bool {
 		t.examinePending()
 	}
 	if hasNewWaiter {
-		p.scheduler.AddWait()
+		p.scheduler.AddWait(time.Now())
 	}
 	if miss != nil && p.scheduler.AddMiss(miss) {
 		p.replayMisses(miss)

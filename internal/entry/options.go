@@ -34,13 +34,15 @@ const (
 	OptionCopiesCommitted PipelineOptions = 1 << 56
 	// OptionShortPath finds the owner and the tenant of a remote address in one lookup.
 	OptionShortPath PipelineOptions = 1 << 57
+	// OptionCacheKeys makes the megaflows of tracked packets match bits of ct_label.
+	OptionCacheKeys PipelineOptions = 1 << 58
 	// OptionNetworkTenantsNamed takes the tenant of a remote address from a HostTenant or a DomainTenant.
 	OptionNetworkTenantsNamed PipelineOptions = 1 << 40
 )
 
 // Version5Options are those of every view at feature version 5. They must not change once that is released.
 const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOversizedReported | OptionOwnAnnouncementsMetered | OptionInterfacesMarked |
-	OptionCopiesCommitted | OptionShortPath |
+	OptionCopiesCommitted | OptionShortPath | OptionCacheKeys |
 	OptionPriorityTagsRemoved |
 	OptionPublicAddressesOmitted |
 	OptionOtherDHCPForwarded |

@@ -53,7 +53,7 @@ var features = []*feature{
 	&ownAnnouncementFeature,
 	&priorityTagFeature, &dhcpServerIPFeature,
 	&interfaceMarkFeature,
-	&commitCopyFeature, &shortPathFeature,
+	&commitCopyFeature, &shortPathFeature, &cacheKeyFeature,
 	&unfilteredTrackingFeature,
 	&gatewayFeature, &localGatewayFeature, &virtualFloatingIPFeature,
 	&peerOwnerFeature,

@@ -1,5 +1,7 @@
 package flow
 
+import "slices"
+
 // MissPoint is a table that drops a packet for lack of a remote port's or a rule's flow. A switch
 // that delays such flows reports these packets, and passes them through the table again after its write.
 type MissPoint struct {
@@ -10,22 +12,32 @@ type MissPoint struct {
 	ReplayTable Table
 }
 
+// IsCopy reports whether the point drops no packet, and only reports a copy.
+func (p MissPoint) IsCopy() bool { return p.Table == TableOwnerCheck }
+
+const sourceOwnerMask = destinationOwnerMask << ownerWidth
+
 // MissPriority is above the flow that drops, and below each other flow that can match at a MissPoint.
 const MissPriority = priorityDefault + 1
 
-// MissPoints lists the MissPoint of the rules, those of the neighbors, and that of the ports' locations.
+// MissPoints lists the MissPoint of the rules, those of the neighbors, and that of the ports' locations. The last
+// one copies the first packet of a connection from a source without an owner, whose neighbor flow may be delayed.
 var MissPoints = []MissPoint{
 	{TableGroups, nil, TablePortContext},
 	{TableNeighbors, []Match{matchExact(RegisterLookup, lookupNone)}, TableNeighbors},
 	{TableIPv6Neighbors, []Match{matchExact(RegisterLookup, lookupNone)}, TableIPv6Neighbors},
-	{TableRemoteSwitch, nil, TableRemoteSwitch},
+	{TableRemoteSwitch, nil, TableLocalSwitch},
+	{TableOwnerCheck, []Match{matchUnmarked, matchMasked(RegisterMark, 0, sourceOwnerMask), matchTunnel}, TableGroups},
 }
 
 // FirstMissTable is the first of one table for each of MissPoints, in which the port's slot selects a meter.
-const FirstMissTable Table = 250
+const FirstMissTable Table = 249
 
 // NewRule returns the flow that passes the dropped packets to missTable.
 func (p MissPoint) NewRule(missTable Table) Rule {
+	if p.IsCopy() {
+		return Rule{p.Table, priorityOverride + 1, p.Matches, []Action{Resubmit{missTable}, Resubmit{p.ReplayTable}}}
+	}
 	return Rule{p.Table, MissPriority, p.Matches, []Action{Resubmit{missTable}}}
 }
 
@@ -44,6 +56,16 @@ func NewMissValues(matches []Match, frame []byte) (values Values) {
 	}
 	values[FieldEthDestination], values[FieldEthType] = Bits{Low: wire.Uint64(frame) >> 16}, Bits{Low: uint64(wire.Uint16(frame[12:]))}
 	return values
+}
+
+// Satisfies reports whether v has all matches.
+func (v *Values) Satisfies(matches []Match) bool {
+	return !slices.ContainsFunc(matches, func(match Match) bool { return v[match.Field].And(match.Mask) != match.Value })
+}
+
+// LacksOwner reports whether one address of a reported packet's connection had no owner.
+func (v *Values) LacksOwner() bool {
+	return v[RegisterMark].Low&sourceOwnerMask == 0 || v[RegisterMark].Low&destinationOwnerMask == 0
 }
 
 // NewReplayActions restores the pipeline fields of a packet that missed at p, and repeats its stage.
@@ -86,6 +108,23 @@ func (a PortAddress) NewLookup() Rule {
 		field = RegisterNeighborIPv6
 	}
 	return Rule{Table: a.table, Matches: []Match{{field, a.ip, field.FullMask()}}}.normalize()
+}
+
+// NewConnectionMatch returns the match of the connections from the address, or of those to it.
+func (a PortAddress) NewConnectionMatch(isSource bool) Match {
+	source, destination := FieldConntrackSourceIP, FieldConntrackDestinationIP
+	if a.table == TableIPv6Neighbors {
+		source, destination = FieldConntrackSourceIPv6, FieldConntrackDestinationIPv6
+	}
+	if isSource {
+		return Match{source, a.ip, source.FullMask()}
+	}
+	return Match{destination, a.ip, destination.FullMask()}
+}
+
+// IsConnectionTuple reports whether f is part of the original tuple of a connection.
+func (f Field) IsConnectionTuple() bool {
+	return f >= FieldConntrackSourceIP && f <= FieldConntrackDestinationPort
 }
 
 // GetConjunctionLookup returns the match of the flow that counts the packets of the conjunction that r is a clause of.

@@ -26,7 +26,11 @@ func TestMissFlowsTakeOnlyPacketsThatAreDropped(t *testing.T) {
 		for _, current := range pipeline.New().Compile(slices.Values(computeGoldenView(t, featureVersion))) {
 			rule := current.Expand()
 			for _, point := range flow.MissPoints {
-				if rule.Table == point.Table && rule.Priority <= flow.MissPriority && !isDisjoint(rule.Matches, point.Matches) {
+				// The flow of a copy must hide only one with its own last action.
+				if copying := point.NewRule(0); point.IsCopy() && rule.Table == point.Table && rule.Priority >= copying.Priority-1 {
+					require.Equal(t, flow.Rule{Table: rule.Table, Priority: copying.Priority - 1, Matches: copying.Matches[:1], Actions: copying.Actions[1:]}, rule)
+				}
+				if !point.IsCopy() && rule.Table == point.Table && rule.Priority <= flow.MissPriority && !isDisjoint(rule.Matches, point.Matches) {
 					require.True(t, rule.Priority < flow.MissPriority && len(rule.Actions) == 0, "feature version %d: %s", featureVersion, rule)
 					dropCount++
 				}

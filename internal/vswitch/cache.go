@@ -1,8 +1,10 @@
 package vswitch
 
 import (
+	"slices"
 	"time"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
@@ -19,7 +21,32 @@ type Cache interface {
 	// Misses receives a rate-limited share of the packets that the tables of flow.MissPoints drop.
 	Misses() <-chan *Miss
 	// ReplayMiss passes a dropped packet through the current table, from the stage that had dropped it.
+	// A connection that was committed without the owner of an address gets the current one.
 	ReplayMiss(miss *Miss) error
+	// RefreshConnections makes the selected connections follow the last write before its revalidation
+	// reaches them. It works in the background and within a budget, so it may omit any of them.
+	RefreshConnections(selectors []ConnectionSelector)
+	// IsProviderNetwork returns, without I/O, whether the packets of network can reach a port through a physical network.
+	IsProviderNetwork(network uint32) bool
+}
+
+// ConnectionSelector stands for the connections of Zone that satisfy all Matches, which are on the original tuple.
+type ConnectionSelector struct {
+	Zone    uint16
+	Matches []flow.Match
+}
+
+// IsSelected reports whether c satisfies the Matches of any of selectors.
+func (c Connection) IsSelected(selectors []ConnectionSelector) bool {
+	var values flow.Values
+	if source, destination := c.Source.Addr(), c.Destination.Addr(); source.Is6() {
+		values[flow.FieldConntrackSourceIPv6], values[flow.FieldConntrackDestinationIPv6] = flow.Bits(entry.NewIPv6(source)), flow.Bits(entry.NewIPv6(destination))
+	} else {
+		values[flow.FieldConntrackSourceIP].Low, values[flow.FieldConntrackDestinationIP].Low = uint64(entry.NewIP(source)), uint64(entry.NewIP(destination))
+	}
+	values[flow.FieldConntrackProtocol].Low = uint64(c.Protocol)
+	values[flow.FieldConntrackSourcePort].Low, values[flow.FieldConntrackDestinationPort].Low = uint64(c.Source.Port()), uint64(c.Destination.Port())
+	return slices.ContainsFunc(selectors, func(selector ConnectionSelector) bool { return values.Satisfies(selector.Matches) })
 }
 
 // Miss is a packet for which Table had no flow.

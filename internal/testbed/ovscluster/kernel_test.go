@@ -28,6 +28,7 @@ func TestKernelDatapath(t *testing.T) {
 		"LiveMigration":                       testLiveMigration,
 		"MoveWithoutATarget":                  testConnectionsKeepTheirDirectionInAMoveWithoutATarget,
 		"LargeCache":                          testLargeCache,
+		"FirstConnectionOfAHeldPort":          testFirstConnectionOfAHeldPort,
 		"GuestsBoot":                          testGuestsBoot,
 		"Sharing":                             testSharingBetweenTenants,
 		"Metadata":                            testMetadata,

@@ -21,7 +21,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
 
@@ -118,6 +117,11 @@ func (s *pacedSite) moveUnusedPort() *holdfastv1.Operation {
 	return intenttest.Put(s.unused)
 }
 
+// countMisses returns the packets of the miss flows of hv-0. filter is empty or ends with a comma.
+func (s *pacedSite) countMisses(t *testing.T, filter string) int {
+	return s.sumNumbers(t, "ovs-ofctl dump-aggregate br-int "+filter+"cookie=0x484d000000000000/-1", `packet_count=(\d+)`)
+}
+
 // heldChange lets the packets from sender to receiver pass, which table drops after undo.
 type heldChange struct {
 	table            int
@@ -127,9 +131,7 @@ type heldChange struct {
 
 // requireOnlyPacketArrives sends one packet while the agent of hv-0 holds the change.
 func (s *pacedSite) requireOnlyPacketArrives(t *testing.T, held heldChange) {
-	countMisses := func() int {
-		return s.sumNumbers(t, fmt.Sprintf("ovs-ofctl dump-aggregate br-int table=%d,cookie=0x484d000000000000/-1", held.table), `packet_count=(\d+)`)
-	}
+	countMisses := func() int { return s.countMisses(t, fmt.Sprintf("table=%d,", held.table)) }
 	s.apply(t, held.change)
 	// An attempt can be too slow to find the change held.
 	for attempt, isHeld := 0, false; !isHeld; attempt++ {
@@ -152,6 +154,27 @@ func (s *pacedSite) requireOnlyPacketArrives(t *testing.T, held heldChange) {
 	}
 }
 
+// requireStreamFollows checks that a stream which admit lets pass follows each change without any revalidation. It ends with revoke.
+func (s *pacedSite) requireStreamFollows(t *testing.T, source, destination *machine, revoke, admit *holdfastv1.Operation) {
+	sender, receiver := source.openEndpoint(t, source.ip, 6000), destination.openEndpoint(t, destination.ip, 6000)
+	sender.keepSending(t, receiver)
+	s.apply(t, admit)
+	s.waitForRevalidation(t)
+	require.True(t, sender.canReach(t, receiver, deliveryTimeout))
+	for _, change := range []*holdfastv1.Operation{revoke, admit, revoke} {
+		s.waitForRevalidation(t)
+		s.hosts[0].MustRun(t, "ovs-appctl revalidator/pause")
+		s.apply(t, change)
+		isFollowed := false
+		for deadline := time.Now().Add(deliveryTimeout); !isFollowed && time.Now().Before(deadline); {
+			isFollowed = sender.canReach(t, receiver, silenceDuration) == (change == admit)
+		}
+		s.hosts[0].MustRun(t, "ovs-appctl revalidator/resume")
+		require.True(t, isFollowed, "the stream has not followed %s", change)
+	}
+	s.waitForRevalidation(t)
+}
+
 func withChange(port *holdfastv1.Port, hypervisor string, groups ...string) *holdfastv1.Operation {
 	changed := proto.CloneOf(port)
 	changed.Hypervisor, changed.SecurityGroups = hypervisor, groups
@@ -169,6 +192,25 @@ func TestLargeCacheWithIPv6(t *testing.T) {
 	s := newPacedSite(t, base)
 	s.requireOnlyPacketArrives(t, heldChange{30, intenttest.Put(far.port), withChange(far.port, "hv-1", "open6", "client"), far, local})
 	s.requireOnlyPacketArrives(t, heldChange{76, intenttest.Delete(intent.KindPort, far.port.Id), intenttest.Put(far.port), local, far})
+
+	rule := &holdfastv1.SecurityRule{Id: "late", SecurityGroup: "server", Direction: "ingress", Protocol: "udp", IpVersion: 6}
+	t.Run("CachedStreamFollowsARule", func(t *testing.T) {
+		before := s.readCounter(t, "dpif_flow_put")
+		s.requireStreamFollows(t, far, local, intenttest.Delete(intent.KindSecurityRule, rule.Id), intenttest.Put(rule))
+		require.Equal(t, before, s.readCounter(t, "dpif_flow_put"), "the agent empties a defective cache after a modification")
+	})
+	t.Run("AdmissionModifiesNoMegaflow", func(t *testing.T) {
+		sender, receiver := far.openEndpoint(t, far.ip, 5001), local.openEndpoint(t, local.ip, 5001)
+		sender.keepSending(t, receiver)
+		before := s.readCounter(t, "dpif_flow_put")
+		for _, change := range []*holdfastv1.Operation{intenttest.Put(rule), intenttest.Delete(intent.KindSecurityRule, rule.Id), withChange(far.port, "hv-1", "open6", "client")} {
+			require.Equal(t, change.GetDelete() != nil, sender.canReach(t, receiver, silenceDuration))
+			s.apply(t, change)
+			s.waitForRevalidation(t)
+		}
+		require.True(t, sender.canReach(t, receiver, deliveryTimeout))
+		require.Equal(t, before, s.readCounter(t, "dpif_flow_put"))
+	})
 }
 
 func TestLargeCache(t *testing.T) {
@@ -211,6 +253,10 @@ func testLargeCache(t *testing.T) {
 	} {
 		t.Run("OnlyPacketGetsAHeld"+name, func(t *testing.T) { s.requireOnlyPacketArrives(t, held) })
 	}
+
+	t.Run("CachedStreamFollowsARule", func(t *testing.T) {
+		s.requireStreamFollows(t, near, local, intenttest.Delete(intent.KindSecurityRule, rule.Id), intenttest.Put(rule))
+	})
 
 	// The rest concerns a defect of the userspace datapath, and would take minutes in a guest.
 	if qemutest.IsGuest() {
@@ -275,29 +321,46 @@ func testLargeCache(t *testing.T) {
 	})
 }
 
-// No packet is dropped before the reply, so nothing hastens the write, and the connection is committed without the new port's owner.
+// The connection is committed while the switch lacks the owner of the remote address. Only its opener's rules admit it.
 func TestFirstConnectionOfAHeldPortKeepsItsDirection(t *testing.T) {
-	knownbug.ExpectFailure(t, "the reply has not arrived", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		base := newSite(t)
-		base.applyIntent(t, append(newTenant("red"), newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "ingress"})...)...)
-		local, near := base.addMachine(t, 0, "red-1", "10.0.1.10", "server"), base.addMachine(t, 1, "red-1", "10.0.1.11", "red-open")
-		near.waitForPing(t, local)
-		s := newPacedSite(t, base)
-		for udpPort := uint16(5000); ; udpPort++ {
-			require.Less(t, udpPort, uint16(5050), "no attempt has found the port held")
-			client, server := near.openEndpoint(t, near.ip, udpPort), local.openEndpoint(t, local.ip, udpPort)
-			s.apply(t, intenttest.Delete(intent.KindPort, near.port.Id))
-			s.apply(t, s.moveUnusedPort())
-			version, err := s.Commit(s.ctx, intenttest.Put(near.port))
-			require.NoError(t, err)
-			require.True(t, client.canReach(t, server, deliveryTimeout))
-			if s.getSwitch(t, 0).Version < version {
+	clustertest.RunInParallel(t)
+	testFirstConnectionOfAHeldPort(t)
+}
+
+func testFirstConnectionOfAHeldPort(t *testing.T) {
+	base := newSite(t)
+	base.applyIntent(t, slices.Concat(newTenant("red"), newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "ingress"}),
+		newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"}))...)
+	server, client := base.addMachine(t, 0, "red-1", "10.0.1.10", "server"), base.addMachine(t, 0, "red-1", "10.0.1.12", "client")
+	remote := base.addMachine(t, 1, "red-2", "10.0.2.11", "red-open")
+	remote.waitForPing(t, server)
+	client.waitForPing(t, remote)
+	s := newPacedSite(t, base)
+	for name, ends := range map[string][2]*machine{"Inbound": {remote, server}, "Outbound": {client, remote}} {
+		t.Run(name, func(t *testing.T) {
+			// An attempt can be too slow to find the port held.
+			for udpPort, isHeld := uint16(5000), false; !isHeld; udpPort++ {
+				require.Less(t, udpPort, uint16(5020), "no attempt has found the port held")
+				opener, acceptor := ends[0].openEndpoint(t, ends[0].ip, udpPort), ends[1].openEndpoint(t, ends[1].ip, udpPort)
+				s.apply(t, intenttest.Delete(intent.KindPort, remote.port.Id))
+				s.waitForRevalidation(t)
+				s.hosts[1].MustRun(t, "ovs-appctl upcall/enable-megaflows") // Nothing there may drop the packet by an earlier table.
+				missCount := s.countMisses(t, "")
+				s.apply(t, s.moveUnusedPort())
+				version, err := s.Commit(s.ctx, intenttest.Put(remote.port))
+				require.NoError(t, err)
+				s.waitForInput(t, version)
+				require.NoError(t, s.Agents[1].WaitForVersion(s.ctx, version))
+				_, err = opener.WriteToUDPAddrPort(nil, acceptor.address) // A second packet would repair the entry.
+				require.NoError(t, err)
+				require.NoError(t, acceptor.SetReadDeadline(time.Now().Add(deliveryTimeout)))
+				_, err = acceptor.Read(make([]byte, 1))
+				require.NoError(t, err)
 				require.NoError(t, s.WaitForVersion(s.ctx, version))
 				s.waitForRevalidation(t)
-				require.True(t, server.canReach(t, client, silenceDuration), "the reply has not arrived")
-				return
+				require.True(t, acceptor.canReach(t, opener, deliveryTimeout), "the reply has not arrived")
+				isHeld = s.countMisses(t, "") > missCount
 			}
-		}
-	})
+		})
+	}
 }

@@ -29,6 +29,9 @@ func (*cachedSwitch) GetCountCost(vswitch.Counter) time.Duration { return 0 }
 func (*cachedSwitch) IsReportingMisses() bool                    { return true }
 func (*cachedSwitch) Misses() <-chan *vswitch.Miss               { return nil }
 func (*cachedSwitch) ReplayMiss(*vswitch.Miss) error             { return nil }
+func (*cachedSwitch) IsProviderNetwork(uint32) bool              { return false }
+
+func (*cachedSwitch) RefreshConnections([]vswitch.ConnectionSelector) {}
 
 func (*cachedSwitch) CountPackets(counters []vswitch.Counter) ([]uint64, error) {
 	return make([]uint64, len(counters)), nil

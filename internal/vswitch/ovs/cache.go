@@ -36,6 +36,12 @@ func (s *Switch) measureRevalidation(ctx context.Context) {
 // GetRevalidationCost implements vswitch.Cache.
 func (s *Switch) GetRevalidationCost() time.Duration { return time.Duration(s.revalidationCost.Load()) }
 
+// IsProviderNetwork implements vswitch.Cache.
+func (s *Switch) IsProviderNetwork(network uint32) bool {
+	_, found := s.getRequirements().Providers[network]
+	return found
+}
+
 // usesCookie reports whether the flows with one cookie are fewer than those with the match fields of counter. Rules are few.
 func usesCookie(counter vswitch.Counter) bool {
 	return counter.IsExact && !counter.Rule.Table.HasRules()

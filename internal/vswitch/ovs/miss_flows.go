@@ -9,6 +9,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
 )
 
 // The miss flows report the packets that a flow.MissPoint drops. They join the first bundle after the cache has become large,
@@ -122,5 +123,16 @@ func (s *Switch) ReplayMiss(miss *vswitch.Miss) error {
 	if s.link == nil {
 		return errDisconnected
 	}
-	return s.link.SendPacket(inPort, flow.MissPoints[index].NewReplayActions(&miss.Fields), miss.Frame)
+	point := flow.MissPoints[index]
+	if quoted := responder.EncodePacketError(miss.Frame); quoted != nil && miss.Fields[flow.FieldConntrackState].Low&flow.StateTracked != 0 {
+		// The rules precede the commit, so a packet that they have dropped has not stored its owners.
+		clearsOwners := point.Table != flow.TableGroups && miss.Fields.LacksOwner()
+		if err := s.link.SendPacket(flow.PortAgent, flow.NewGenerationActions(uint16(miss.Fields[flow.FieldConntrackZone].Low), s.link.cacheGeneration, clearsOwners), quoted); err != nil {
+			return err
+		}
+	}
+	if point.IsCopy() {
+		return nil
+	}
+	return s.link.SendPacket(inPort, point.NewReplayActions(&miss.Fields), miss.Frame)
 }

@@ -100,6 +100,7 @@ type Switch struct {
 	// revalidationCost is a time.Duration. See measureRevalidation.
 	revalidationCost atomic.Int64
 	misses           chan *vswitch.Miss
+	refreshes        chan []vswitch.ConnectionSelector
 	// hasDefectiveDatapath is the finding of guardMegaflows.
 	hasDefectiveDatapath atomic.Bool
 
@@ -141,6 +142,8 @@ type link struct {
 	// markers has the last marker bit of each flow that has had one. installed ignores markers.
 	markers    map[openflow.FlowID]uint8
 	missMarker uint8
+	// cacheGeneration is that of the last bundle. See generations.go.
+	cacheGeneration uint16
 	// hasMissFlows is false until the table has been read. They are not added before nextMissAttempt.
 	hasMissFlows    atomic.Bool
 	nextMissAttempt time.Time
@@ -174,7 +177,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	if config.Metadata != nil {
 		s.metadata.proxy = metadata.NewProxy(*config.Metadata, logger)
 	}
-	s.misses = make(chan *vswitch.Miss, packetQueueLength)
+	s.misses, s.refreshes = make(chan *vswitch.Miss, packetQueueLength), make(chan []vswitch.ConnectionSelector, refreshQueueLength)
 	s.observation, s.auxiliaryErrors = &observation{}, map[auxiliaryTask]string{}
 	s.migrationSignal, s.portSignal, s.relocationSignal = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	s.relocationPackets = make(chan responder.Packet, relocationQueueLength)
@@ -215,6 +218,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.workers.Go(func() { s.flushContinuously(lifetime) })
 	s.workers.Go(func() { s.guardMegaflows(lifetime) })
 	s.workers.Go(func() { s.measureRevalidation(lifetime) })
+	s.workers.Go(func() { s.refreshContinuously(lifetime) })
 	s.workers.Go(func() { s.respondContinuously(lifetime) })
 	s.workers.Go(func() { s.transferContinuously(lifetime) })
 	s.workers.Go(func() { s.repairLateTransfers(lifetime) })

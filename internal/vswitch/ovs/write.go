@@ -220,6 +220,7 @@ func (s *Switch) commitChange(previous, next storedState, change *tableChange) e
 	}
 	// After a lost connection the commit may have taken effect, so the fence stays raised.
 	s.announceNeighbors(change)
+	s.link.advanceCacheGeneration()
 	if missFlows != nil {
 		s.link.hasMissFlows.Store(true)
 	}

@@ -38,6 +38,8 @@ func getLater(a, b time.Time) time.Time {
 type account struct {
 	kind   accountKind
 	number uint32
+	// isForWaits separates a tenant's waits from its changes, because a wait can be attributed to the wrong tenant.
+	isForWaits bool
 }
 
 type accountKind uint8
@@ -46,7 +48,6 @@ const (
 	accountTenant accountKind = iota + 1
 	// accountNetwork is for a network without a local port, whose tenant a view does not state.
 	accountNetwork
-	accountWaits
 	accountLargeWrites
 )
 

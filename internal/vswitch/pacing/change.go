@@ -16,6 +16,9 @@ type change struct {
 	arrival    time.Time
 	generation uint64
 	isUrgent   bool
+	// isUsed means that packets are known to depend on the change, and misses has some that have lacked it.
+	isUsed bool
+	misses []*vswitch.Miss
 	// usage is nil unless the change becomes urgent when a flow's counter shows a packet.
 	usage *usageCheck
 }
@@ -40,7 +43,7 @@ func findMissTable(table flow.Table) (missTable flow.Table, found bool) {
 		return flow.TableGroups, true
 	}
 	for _, point := range flow.MissPoints {
-		if point.Table == table && table != flow.TableGroups {
+		if point.Table == table && table != flow.TableGroups && !point.IsCopy() {
 			return table, true
 		}
 	}
@@ -54,11 +57,12 @@ func (s *Scheduler) classifyChanges(fresh []*change) {
 		_, mayWait := findMissTable(current.rule.Table)
 		conjunction, clause, isClause := current.rule.GetConjunctionLookup()
 		address, hasAddress := current.rule.GetPortAddress()
+		isLacked := current.isAddition() && s.takeRecentMisses(current)
 		switch {
-		case !mayWait:
+		case !mayWait, isLacked, s.changesOwnerUnnoticed(current):
 			s.markUrgent(current)
 		case current.isAddition():
-			if s.takeRecentMisses(current) || !s.cache.IsReportingMisses() {
+			if !s.cache.IsReportingMisses() {
 				s.markUrgent(current)
 			}
 		case isClause && clause == 1 && hasAddress:
@@ -78,6 +82,16 @@ func (s *Scheduler) classifyChanges(fresh []*change) {
 			s.resumeUsageChecks(address)
 		}
 	}
+}
+
+// changesOwnerUnnoticed reports whether a connection could be committed with the former owner of the address of
+// current, and no miss would show that: the address passes to another port, or a physical network delivers its packets.
+func (s *Scheduler) changesOwnerUnnoticed(current *change) bool {
+	if _, isNeighbor := getNeighborAddress(current); !isNeighbor || current.isDeletion() {
+		return false
+	}
+	network, _ := findMatchValue(current.rule, flow.RegisterNetwork)
+	return !current.isAddition() || s.cache.IsProviderNetwork(network)
 }
 
 func getNeighborAddress(current *change) (address flow.PortAddress, found bool) {

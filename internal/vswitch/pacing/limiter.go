@@ -10,7 +10,7 @@ type Limiter struct {
 
 // AddChange returns when a change in network is due, together with all earlier ones. cost is that of one revalidation.
 func (l *Limiter) AddChange(now time.Time, network uint32, cost time.Duration) (due time.Time) {
-	if l.budget.charge(now, account{accountNetwork, network}, cost, false) {
+	if l.budget.charge(now, account{kind: accountNetwork, number: network}, cost, false) {
 		return now
 	}
 	return getNextSlot(l.lastWrite, cost, throttledShare)

@@ -60,11 +60,26 @@ func (p *localPorts) findTenant(isSelected func(slot uint16, port localPort) boo
 	for _, ports := range [...]map[uint16]localPort{p.bySlot, p.previous} {
 		for slot, port := range ports {
 			if isSelected(slot, port) {
-				return account{accountTenant, port.tenant}, true
+				return account{kind: accountTenant, number: port.tenant}, true
 			}
 		}
 	}
 	return account{}, false
+}
+
+// hasNetwork reports whether rule matches the network of the port in slot.
+func (p *localPorts) hasNetwork(slot uint16, rule flow.Rule) bool {
+	network, found := findMatchValue(rule, flow.RegisterNetwork)
+	return found && network == p.bySlot[slot].network
+}
+
+func findMatchValue(rule flow.Rule, field flow.Field) (value uint32, found bool) {
+	for _, match := range rule.Matches {
+		if match.Field == field {
+			return uint32(match.Value.Low), true
+		}
+	}
+	return 0, false
 }
 
 // findAccount returns the account of the tenant whose port, group or network rule matches.
@@ -73,14 +88,14 @@ func (p *localPorts) findAccount(rule flow.Rule) (payer account) {
 		number, found := uint32(match.Value.Low), false
 		switch match.Field {
 		case flow.RegisterTenant:
-			return account{accountTenant, number}
+			return account{kind: accountTenant, number: number}
 		case flow.RegisterSlot:
 			payer, found = p.findTenant(func(slot uint16, _ localPort) bool { return uint32(slot) == number })
 		case flow.RegisterGroup:
 			payer, found = p.findTenant(func(_ uint16, port localPort) bool { return slices.Contains(port.groups, number) })
 		case flow.RegisterNetwork:
 			if payer, found = p.findTenant(func(_ uint16, port localPort) bool { return port.network == number }); !found {
-				return account{accountNetwork, number}
+				return account{kind: accountNetwork, number: number}
 			}
 		}
 		if found {

@@ -39,7 +39,11 @@ func getSlot(miss *vswitch.Miss) uint16 { return uint16(miss.Fields[flow.Registe
 
 // isLacking reports whether rule may let miss pass. A clause of a conjunction counts by itself.
 func (s *Scheduler) isLacking(miss *vswitch.Miss, rule flow.Rule) bool {
-	if missTable, found := findMissTable(rule.Table); !found || missTable != miss.Table {
+	switch missTable, found := findMissTable(rule.Table); {
+	case miss.Table == flow.TableOwnerCheck:
+		return s.isSourceNeighbor(miss, rule)
+	case miss.Table == flow.TableRemoteSwitch && rule.Table == flow.TableLocalSwitch: // The packet has passed both tables.
+	case !found || missTable != miss.Table:
 		return false
 	}
 	// The miss follows the port's last group, so the registers of the evaluation of each group are gone.
@@ -58,6 +62,16 @@ func (s *Scheduler) isLacking(miss *vswitch.Miss, rule flow.Rule) bool {
 	return true
 }
 
+// isSourceNeighbor reports whether rule may be the neighbor flow of the address that has opened the connection of miss.
+func (s *Scheduler) isSourceNeighbor(miss *vswitch.Miss, rule flow.Rule) bool {
+	address, found := rule.GetPortAddress()
+	if !found || rule.Table.HasRules() || !miss.Fields.Satisfies([]flow.Match{address.NewConnectionMatch(true)}) {
+		return false
+	}
+	payer := s.ports.findAccount(rule)
+	return payer.kind != accountTenant || payer.number == s.ports.bySlot[getSlot(miss)].tenant || s.ports.hasNetwork(getSlot(miss), rule)
+}
+
 // isReplayable reports whether miss lacks addition. A packet that was dropped before the agent had
 // that flow is not replayed, because the intent may not have admitted it.
 func (s *Scheduler) isReplayable(miss *vswitch.Miss, addition *change) bool {
@@ -71,7 +85,10 @@ func (s *Scheduler) takeRecentMisses(addition *change) (found bool) {
 		if s.isReplayable(miss, addition) {
 			s.misses.hold(miss)
 		}
-		found = found || isLacking
+		if isLacking {
+			found = true
+			addition.addMiss(miss)
+		}
 		return isLacking
 	})
 	return found
@@ -89,6 +106,7 @@ func (s *Scheduler) AddMiss(miss *vswitch.Miss) (isReplayDue bool) {
 	for _, current := range s.changes {
 		if current.isAddition() && s.isLacking(miss, current.rule) {
 			s.markUrgent(current)
+			current.addMiss(miss)
 			isHeld = isHeld || s.isReplayable(miss, current)
 		}
 	}

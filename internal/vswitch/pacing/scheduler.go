@@ -30,6 +30,7 @@ type Scheduler struct {
 	ports     localPorts
 	budget    budget
 	misses    missMatcher
+	waits     waitScores
 	lastWrite time.Time
 	// checkBucket limits the time that the switch spends on usage checks.
 	checkBucket bucket
@@ -97,9 +98,6 @@ func (s *Scheduler) IsLarge() bool { return s.isLarge }
 // HasPending reports whether the pending write changes a flow.
 func (s *Scheduler) HasPending() bool { return len(s.changes) > 0 || s.isLarge }
 
-// AddWait makes the pending write urgent, because someone waits for its version.
-func (s *Scheduler) AddWait() { s.urgentAccounts[account{kind: accountWaits}] = true }
-
 func (s *Scheduler) markUrgent(urgent *change) {
 	urgent.usage = nil
 	if !urgent.isUrgent {
@@ -117,10 +115,13 @@ func getNextSlot(lastWrite time.Time, cost time.Duration, share float64) time.Ti
 func (s *Scheduler) GetDueTime(now time.Time) (due, nextCall time.Time) {
 	cost := s.cache.GetRevalidationCost()
 	due = getNextSlot(s.lastWrite, cost, batchShare)
-	if !s.HasPending() || !due.After(now) {
+	if !s.HasPending() || cost == 0 {
 		return now, now
 	}
-	nextCheck := s.checkUsage(now)
+	nextCheck := s.checkUsage(now) // A write that is due anyway also refreshes the connections of its used flows.
+	if !due.After(now) {
+		return now, now
+	}
 	if len(s.urgentAccounts) > 1 {
 		delete(s.urgentAccounts, account{}) // Those flows belong to the change of a known account.
 	}
@@ -146,6 +147,9 @@ func (s *Scheduler) GetDueTime(now time.Time) (due, nextCall time.Time) {
 func (s *Scheduler) RecordWrite(now time.Time, batch *vswitch.Batch) (replays []*vswitch.Miss) {
 	if batch == nil || len(batch.Puts)+len(batch.Deletes) > 0 {
 		s.lastWrite = now
+	}
+	if selectors := s.collectSelectors(); batch != nil && len(selectors) > 0 && s.cache.GetRevalidationCost() > 0 {
+		s.cache.RefreshConnections(selectors)
 	}
 	replays = s.releaseMisses(now, batch)
 	clear(s.changes)

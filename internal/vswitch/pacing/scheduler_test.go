@@ -2,6 +2,7 @@ package pacing_test
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -37,7 +38,14 @@ type fixture struct {
 	previous   []flow.Flow
 	writeCount int
 	replays    []*vswitch.Miss
+	selectors  []vswitch.ConnectionSelector
 }
+
+const providerNetwork = 19
+
+func (f *fixture) IsProviderNetwork(network uint32) bool { return network == providerNetwork }
+
+func (f *fixture) RefreshConnections(selectors []vswitch.ConnectionSelector) { f.selectors = selectors }
 
 func (f *fixture) GetRevalidationCost() time.Duration         { return f.cost }
 func (f *fixture) IsReportingMisses() bool                    { return !f.lacksMisses }
@@ -218,7 +226,7 @@ func TestOtherChangesAndWaitsAreUrgent(t *testing.T) {
 	f := newFixture()
 	require.True(t, f.change(nil, []flow.Flow{flow.NewPortContext(entry.PortNetwork{Slot: 1, Network: 1, Tenant: 1})}))
 	require.True(t, f.change(nil, []flow.Flow{flow.NewRoute(1, entry.Route{Network: 1})}))
-	for _, hasten := range []func(){f.AddWait, f.SetLargePending} {
+	for _, hasten := range []func(){func() { f.AddWait(f.now) }, f.SetLargePending} {
 		require.False(t, f.change(nil, newPort(1, 100)))
 		hasten()
 		f.writeIfDue()
@@ -242,6 +250,7 @@ func TestPacketThatLacksAPendingFlowGetsIt(t *testing.T) {
 		"member":   {newPort(1, 100), func(tenant, source uint64) *vswitch.Miss { return newDeniedPacket(tenant, source, 53) }},
 		"neighbor": {newPort(1, 100), newLookup(flow.TableNeighbors, flow.RegisterNeighborIP)},
 		"location": {newPort(1, 100), newLookup(flow.TableRemoteSwitch, flow.FieldEthDestination)},
+		"owner":    {newPort(1, 100), newLookup(flow.TableOwnerCheck, flow.FieldConntrackSourceIP)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
@@ -322,11 +331,83 @@ func TestWaitsAreBounded(t *testing.T) {
 	f := newFixture()
 	for host := range 6000 {
 		f.change(nil, newPort(1, 100+host))
-		f.AddWait()
+		f.AddWait(f.now)
 		f.writeIfDue()
 		f.advance(10 * time.Millisecond)
 	}
 	require.InDelta(t, time.Minute/throttleInterval, f.writeCount, 10)
+}
+
+func TestWaitsOfOneTenantLeaveCreditForAnother(t *testing.T) {
+	for _, waitsPerSecond := range []int{10, 50} {
+		f := newFixture()
+		changeAndWait := func(tenant uint32, host int) (isWritten bool) {
+			f.change(nil, newPort(tenant, host))
+			f.advance(time.Millisecond)
+			// One change in five of a tenant that never waits comes between a change and its wait.
+			if host%5 == 1 {
+				f.change(nil, newPort(3, 100_000+host))
+			}
+			f.advance(time.Millisecond)
+			f.AddWait(f.now)
+			f.writeIfDue()
+			return !f.HasPending()
+		}
+		for index := range 60 * waitsPerSecond {
+			changeAndWait(1, index)
+			f.advance(time.Second/time.Duration(waitsPerSecond) - 2*time.Millisecond)
+			if index%(3*waitsPerSecond) == 0 {
+				require.True(t, changeAndWait(2, index+index/(3*waitsPerSecond)), "wait %d of %d per second", index, waitsPerSecond)
+				f.advance(time.Millisecond)
+			}
+		}
+		require.Less(t, float64(f.writeCount)*f.cost.Seconds()/60, 0.6, "%d per second", waitsPerSecond)
+	}
+}
+
+func TestNewOwnerThatNoMissWouldShowIsUrgent(t *testing.T) {
+	f := newFixture()
+	require.True(t, f.change(nil, newNeighbor(providerNetwork, 100)))
+	require.True(t, f.change(newNeighbor(1, 100), []flow.Flow{flow.NewNeighbor(1, entry.Neighbor{IP: 100, MAC: 7})}))
+}
+
+func TestOnlyConnectionsThatDependOnAWriteAreRefreshed(t *testing.T) {
+	type connection struct {
+		zone         uint16
+		source, port int
+	}
+	all := []connection{{1, 100, 53}, {1, 100, 54}, {1, 101, 53}, {2, 100, 53}}
+	localPort := []flow.Flow{flow.NewPortContext(entry.PortNetwork{Slot: 1, Network: 1, Tenant: 1})}
+	unlocated := newMiss(flow.TableRemoteSwitch, 1, map[flow.Field]uint64{flow.FieldEthDestination: 100, flow.FieldConntrackSourceIP: 101, flow.FieldConntrackDestinationIP: 1})
+	for name, test := range map[string]struct {
+		removed, added, used []flow.Flow
+		miss                 *vswitch.Miss
+		expected             []connection
+	}{
+		"unused rule and port": {removed: newRule(1, 53), added: newPort(1, 100)},
+		"deleted rule":         {removed: newRule(1, 53), used: newRule(1, 53), expected: []connection{all[0], all[2]}},
+		"deleted member":       {removed: newMember(1, 100), used: newNeighbor(1, 100), expected: all[:2]},
+		"added rule":           {added: newRule(1, 54), miss: newDeniedPacket(1, 5, 54), expected: all[1:2]},
+		"added location":       {added: newLocation(1, 100, 1), miss: unlocated, expected: all[2:3]},
+		"local port":           {removed: localPort, expected: all[:3]},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			f.advance(batchInterval) // The write is due anyway.
+			if f.usedFlows = test.used; test.miss != nil {
+				f.addMiss(test.miss)
+			}
+			require.True(t, f.change(test.removed, test.added))
+			var selected []connection
+			for _, current := range all {
+				tuple := vswitch.Connection{Protocol: flow.ProtocolUDP, Source: netip.AddrPortFrom(entry.IP(current.source).Addr(), 5000), Destination: netip.AddrPortFrom(entry.IP(1).Addr(), uint16(current.port))}
+				if tuple.IsSelected(slices.DeleteFunc(slices.Clone(f.selectors), func(selector vswitch.ConnectionSelector) bool { return selector.Zone != current.zone })) {
+					selected = append(selected, current)
+				}
+			}
+			require.Equal(t, test.expected, selected)
+		})
+	}
 }
 
 func TestChecksTakeABoundedShareAndRevocationsComeFirst(t *testing.T) {

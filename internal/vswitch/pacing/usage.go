@@ -76,6 +76,7 @@ func (s *Scheduler) checkUsage(now time.Time) (nextCall time.Time) {
 	for index, current := range checked[:len(counters)] {
 		switch {
 		case err != nil || counts[index] > 0:
+			current.isUsed = true
 			s.markUrgent(current)
 		case current.usage.isRevocation:
 			current.usage.due = now.Add(revocationCheckInterval)

@@ -1,0 +1,58 @@
+package flow
+
+import (
+	"fmt"
+
+	"github.com/nalora-cloud/holdfast/internal/entry"
+)
+
+// The upper bits of ct_label are a connection's cache generation, and the next one is never set.
+const (
+	generationOffset, generationWidth = 112, 16
+	// MaxCacheGeneration is the highest generation of a connection.
+	MaxCacheGeneration = 1<<generationWidth - 2
+	priorityCacheKey   = 1000
+)
+
+// cacheKeyFeature has two flows that match no packet. Their lookups add bits of ct_label to the masks of megaflows.
+// See journal/cache-generations.md.
+var cacheKeyFeature = feature{
+	option: entry.OptionCacheKeys,
+	staticRules: []Rule{
+		// A connection with a new generation has no megaflow, so its next packet is translated by the current table.
+		newCacheKeyRule(TableZone, generationOffset, generationWidth),
+		// Only an admitted packet reads this bit, so a revalidator deletes the megaflow of a denied one instead of modifying it.
+		newCacheKeyRule(TableCommit, generationOffset-1, 1),
+	},
+}
+
+func newCacheKeyRule(table Table, offset, width int) Rule {
+	bits := getLowMask(width).shiftLeft(offset)
+	return Rule{table, priorityCacheKey, []Match{{FieldConntrackLabel, bits, bits}}, nil}
+}
+
+// NewGenerationActions returns the actions of an ICMP error that sets the cache generation of the connection which it quotes.
+// With clearsOwners, the connection gets the current owners of its addresses with its next admitted packet.
+func NewGenerationActions(zone, generation uint16, clearsOwners bool) []Action {
+	return []Action{SetField{RegisterSlot, uint64(zone)}, SetField{RegisterOwner, uint64(generation)}, commitGeneration{clearsOwners}}
+}
+
+// commitGeneration copies RegisterOwner to the generation, and with clearsOwners RegisterMark to ct_mark. No flow has it.
+type commitGeneration struct{ clearsOwners bool }
+
+func (a commitGeneration) listNestedActions() []Action {
+	actions := []Action{MoveBits{RegisterOwner, FieldConntrackLabel, generationOffset, generationWidth}}
+	if a.clearsOwners {
+		actions = append(actions, Move{RegisterMark, FieldConntrackMark})
+	}
+	return actions
+}
+
+func (a commitGeneration) appendText(text []byte) []byte {
+	text = fmt.Appendf(text, "ct(commit,zone=%s,exec(", RegisterSlot.formatBits(0, zoneWidth))
+	return append(appendActionsText(text, a.listNestedActions()), "))"...)
+}
+
+func (a commitGeneration) appendWire(buffer []byte) []byte {
+	return AppendActions(appendConntrack(buffer, conntrackCommit, RegisterSlot, noRecirculation), a.listNestedActions())
+}
