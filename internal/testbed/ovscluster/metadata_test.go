@@ -28,7 +28,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // metadataAddress replaces the default one in all tests with packets, so that none can reach the service of the machine that runs them.
@@ -202,6 +201,13 @@ func testMetadata(t *testing.T) {
 		first.requireMetadata(t, "/", firstData)
 	})
 
+	t.Run("a device whose inner end is down is replaced", func(t *testing.T) {
+		device := strings.TrimSpace(s.hosts[0].MustRun(t, "ovs-vsctl --bare --columns=name find Interface ofport_request=64999"))
+		s.hosts[0].Namespace.MustRun(t, "ip link set %s down", strings.Replace(device, "hfmeta-", "hfprox-", 1))
+		first.requireMetadata(t, "/", firstData)
+		require.NotContains(t, s.hosts[0].Namespace.MustRun(t, "ip -oneline link"), device)
+	})
+
 	t.Run("a restart without controllers writes no flow", func(t *testing.T) {
 		writes := s.getSwitch(t, 0)
 		for _, controller := range s.Controllers {
@@ -315,20 +321,20 @@ func TestPortWithMetadataIsDownWithoutAProxy(t *testing.T) {
 	s.waitForCommand(t, exitCheckFailed, "the agent has no --metadata-url", "wait %s --timeout 1s", guest.port.Id)
 }
 
-// Each start replaces the proxy's veth device. The userspace datapath can drop tunnel packets whenever a device of the host comes or goes.
+// The userspace datapath can drop tunnel packets whenever a device of the host comes or goes.
 func TestRestartOfAnAgentWithMetadataLosesNoPacket(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "packets were lost", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newMetadataSite(t, describeInstance)
-		s.applyIntent(t, newTenant("red")...)
-		sender, receiver := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-1", "10.0.1.11", "red-open")
-		sender.waitForPing(t, receiver)
-		stop := sender.startStream(t, receiver)
-		for range 8 {
-			s.Agents[0].Kill()
-			require.NoError(t, s.Agents[0].Start())
-			time.Sleep(silenceDuration)
-		}
-		require.Zero(t, stop().lostCount, "packets were lost")
-	})
+	clustertest.RunInParallel(t)
+	s := newMetadataSite(t, describeInstance)
+	s.applyIntent(t, newTenant("red")...)
+	sender, receiver := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-1", "10.0.1.11", "red-open")
+	sender.waitForPing(t, receiver)
+	devices, stop := s.hosts[0].Namespace.MustRun(t, "ip -oneline link"), sender.startStream(t, receiver)
+	require.Contains(t, devices, "hfmeta-")
+	for range 8 {
+		s.Agents[0].Kill()
+		require.NoError(t, s.Agents[0].Start())
+		time.Sleep(silenceDuration)
+	}
+	require.Zero(t, stop().lostCount, "packets were lost")
+	require.Equal(t, devices, s.hosts[0].Namespace.MustRun(t, "ip -oneline link"))
 }

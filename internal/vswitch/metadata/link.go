@@ -2,17 +2,15 @@ package metadata
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
-	"strings"
-	"syscall"
-	"unsafe"
+	"os"
+	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -20,105 +18,86 @@ import (
 )
 
 const (
-	// DevicePrefix starts the name of each Link's device.
-	DevicePrefix = "hfmeta-"
-	proxyDevice  = "proxy"
-	// deviceMTU keeps the device from lowering the MTU of the bridge's internal ports. The guest's MSS limits what the proxy sends.
-	deviceMTU, proxyMTU = 9216, 1500
+	proxyDevice = "proxy"
+	// The guest's MSS limits what the proxy sends.
+	proxyMTU = 1500
 	// nextHopIP only stands for entry.MetadataServiceMAC, so that the proxy sends no ARP.
 	nextHopIP = entry.MetadataProxyIP + 1
-	// Only the packets of the listener and its connections have listenerMark, and so the route in listenerTable. The namespace
-	// outlives a stopped agent for a moment. Its refusals then reach no guest, which retransmits its SYN to the next agent.
-	listenerMark, listenerTable = 1, 1
 )
 
-// Link is a veth pair to a network namespace that has nothing but Listener. It ends with the process.
+// Link copies frames between a devicePair and a tap device in a network namespace that has nothing but Listener.
+// The namespace ends with the process, and the pair does not. A guest then retransmits its SYN to the next agent.
 type Link struct {
-	// Device is the end for the switch. Its name is new, because the userspace datapath does not reopen a device that is created again.
+	// Device is the end for the switch.
 	Device    string
 	Listener  *net.TCPListener
+	pair      *devicePair
 	namespace *netns.Namespace
+	tap       *os.File
+	hasFailed atomic.Bool
 }
 
-// NewLink creates the Device in the calling thread's namespace. It needs CAP_SYS_ADMIN and CAP_NET_ADMIN.
-func NewLink() (link *Link, err error) {
-	link = &Link{Device: DevicePrefix + strings.ToLower(rand.Text()[:unix.IFNAMSIZ-1-len(DevicePrefix)])}
+// NewLink reuses or creates the Device for bridge in the calling thread's namespace. It needs CAP_SYS_ADMIN, CAP_NET_ADMIN and CAP_NET_RAW.
+func NewLink(bridge string) (*Link, error) {
+	pair, err := openDevicePair(bridge)
+	if err != nil {
+		return nil, err
+	}
+	link := &Link{Device: pair.name, pair: pair}
 	if link.namespace, err = netns.New(); err != nil {
+		pair.close()
 		return nil, fmt.Errorf("create a network namespace: %w", err)
 	}
-	err = netlink.LinkAdd(&netlink.Veth{
-		LinkAttrs: netlink.LinkAttrs{Name: link.Device, MTU: deviceMTU, Flags: net.FlagUp, TxQLen: -1},
-		PeerName:  proxyDevice, PeerHardwareAddr: entry.MetadataProxyMAC.AsSlice(), PeerNamespace: netlink.NsFd(link.namespace.GetDescriptor()),
-	})
-	if err == nil {
-		err = link.namespace.Enter(link.configureProxyDevice)
+	if err := link.namespace.Enter(link.configureProxyDevice); err != nil {
+		link.Close()
+		return nil, fmt.Errorf("set up the proxy's end of device %s: %w", link.Device, err)
 	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("set up device %s: %w", link.Device, err), link.namespace.Close())
-	}
+	go link.copyFrames(link.tap, pair.socket)
+	go link.copyFrames(pair.socket, link.tap)
 	return link, nil
 }
 
 func (l *Link) configureProxyDevice() error {
-	device, err := netlink.LinkByName(proxyDevice)
-	if err != nil {
-		return err
+	tap := &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: proxyDevice}, Mode: netlink.TUNTAP_MODE_TAP, Flags: netlink.TUNTAP_NO_PI, NonPersist: true, Queues: 1}
+	if err := netlink.LinkAdd(tap); err != nil {
+		return fmt.Errorf("create a tap device: %w", err)
 	}
-	index, nextHop := device.Attrs().Index, net.IP(nextHopIP.Addr().AsSlice())
-	rule, defaultPrefix := netlink.NewRule(), &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}
-	rule.Mark, rule.Table = listenerMark, listenerTable
+	l.tap = tap.Fds[0]
 	if err := errors.Join(
-		disableChecksumOffload(proxyDevice), netlink.LinkSetMTU(device, proxyMTU), netlink.LinkSetUp(device),
-		netlink.AddrAdd(device, &netlink.Addr{IPNet: &net.IPNet{IP: entry.MetadataProxyIP.Addr().AsSlice(), Mask: net.CIDRMask(30, 32)}}),
-		netlink.NeighAdd(&netlink.Neigh{LinkIndex: index, State: netlink.NUD_PERMANENT, IP: nextHop, HardwareAddr: entry.MetadataServiceMAC.AsSlice()}),
-		netlink.RuleAdd(rule), netlink.RouteAdd(&netlink.Route{LinkIndex: index, Gw: nextHop, Table: listenerTable}),
-		// This route only satisfies rp_filter, because the switch answers no ARP on this device.
-		netlink.RouteAdd(&netlink.Route{LinkIndex: index, Dst: defaultPrefix, Scope: netlink.SCOPE_LINK}),
+		netlink.LinkSetHardwareAddr(tap, entry.MetadataProxyMAC.AsSlice()), netlink.LinkSetMTU(tap, proxyMTU), netlink.LinkSetUp(tap),
+		netlink.AddrAdd(tap, &netlink.Addr{IPNet: &net.IPNet{IP: entry.MetadataProxyIP.Addr().AsSlice(), Mask: net.CIDRMask(30, 32)}}),
+		netlink.NeighAdd(&netlink.Neigh{LinkIndex: tap.Index, State: netlink.NUD_PERMANENT, IP: nextHopIP.Addr().AsSlice(), HardwareAddr: entry.MetadataServiceMAC.AsSlice()}),
+		netlink.RouteAdd(&netlink.Route{LinkIndex: tap.Index, Gw: nextHopIP.Addr().AsSlice()}),
 	); err != nil {
 		return err
 	}
-	config := net.ListenConfig{Control: setListenerMark}
+	var config net.ListenConfig
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp4", netip.AddrPortFrom(entry.MetadataProxyIP.Addr(), flow.MetadataTCPPort).String())
 	l.Listener, _ = listener.(*net.TCPListener)
 	return err
 }
 
-func setListenerMark(_, _ string, socket syscall.RawConn) (err error) {
-	controlErr := socket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MARK, listenerMark)
-	})
-	return errors.Join(controlErr, err)
-}
-
-// disableChecksumOffload also ends segmentation offload. The userspace datapath completes neither.
-func disableChecksumOffload(device string) error {
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return err
+// copyFrames runs until source is closed, or its device is set down or deleted.
+func (l *Link) copyFrames(destination io.Writer, source io.Reader) {
+	defer l.hasFailed.Store(true)
+	for frame := make([]byte, 2*deviceMTU); ; {
+		length, err := source.Read(frame)
+		if err != nil {
+			return
+		}
+		_, _ = destination.Write(frame[:length]) // TCP retransmits it.
 	}
-	defer unix.Close(socket)
-	request := struct { // struct ifreq, with a struct ethtool_value.
-		name  [unix.IFNAMSIZ]byte
-		value *[2]uint32
-		_     [16]byte
-	}{value: &[2]uint32{unix.ETHTOOL_STXCSUM, 0}}
-	copy(request.name[:], device)
-	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(socket), unix.SIOCETHTOOL, uintptr(unsafe.Pointer(&request))); errno != 0 {
-		return fmt.Errorf("disable checksum offload: %w", errno)
-	}
-	return nil
 }
 
-// IsIntact reports false once the pair has been deleted.
-func (l *Link) IsIntact() bool {
-	return l.namespace.Enter(func() error {
-		_, err := net.InterfaceByName(proxyDevice)
-		return err
-	}) == nil
-}
+// IsIntact reports false once the pair has been deleted, or its inner end was set down.
+func (l *Link) IsIntact() bool { return !l.hasFailed.Load() }
 
-// Close removes the devices with the last connection.
+// Close leaves Device in place.
 func (l *Link) Close() {
-	_, _ = l.Listener.Close(), l.namespace.Close() // The proxy may have closed the listener.
+	if l.Listener != nil {
+		_ = l.Listener.Close() // The proxy may have closed it.
+	}
+	_, _ = l.tap.Close(), l.namespace.Close()
+	l.pair.close()
 }

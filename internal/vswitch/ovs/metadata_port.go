@@ -65,7 +65,7 @@ func (s *Switch) maintainMetadataPort(database *database, bridge *bridgeRow, isO
 	if port.proxy != nil && port.link == nil {
 		var link *metadata.Link
 		if err := control.RunInNamespace(s.config.RunDirectory, func() (err error) {
-			link, err = metadata.NewLink()
+			link, err = metadata.NewLink(s.config.Bridge)
 			return err
 		}); err != nil {
 			return fmt.Errorf("cannot start the metadata proxy: %w", err)
@@ -76,7 +76,11 @@ func (s *Switch) maintainMetadataPort(database *database, bridge *bridgeRow, isO
 	if port.link != nil {
 		device = port.link.Device
 	}
-	return s.applyChanges(database, planMetadataPort(bridge, database.listInterfaces(bridge), device))
+	changes := planMetadataPort(bridge, database.listInterfaces(bridge), device)
+	if err := s.applyChanges(database, changes); err != nil || len(changes) == 0 {
+		return err
+	}
+	return control.RunInNamespace(s.config.RunDirectory, func() error { return metadata.DeleteDevices(s.config.Bridge) })
 }
 
 // getDevice returns "" if there is no link.
