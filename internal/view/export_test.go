@@ -52,3 +52,6 @@ func (s *Store) CountPackedEntries() (count int) {
 	}
 	return count
 }
+
+// GetHistoryHorizon returns the last version that the history does not cover.
+func (s *Store) GetHistoryHorizon() uint64 { return s.history.horizon }

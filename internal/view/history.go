@@ -15,7 +15,7 @@ const (
 	// patch saves little over sketches, and its search holds the lock longer: see journal/snapshots.md.
 	minHistorySize = 32 << 20
 	// historySizePerHypervisor keeps that time in a larger fleet, which has more changes.
-	historySizePerHypervisor = 8 << 10
+	historySizePerHypervisor = 12 << 10
 	recordSize               = int(unsafe.Sizeof(record{}))
 	// segmentLength is the number of records in one allocation. Growing a single
 	// slice would copy 20 MB under the session server's lock at peak load.

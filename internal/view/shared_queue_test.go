@@ -1,8 +1,9 @@
 package view_test
 
 import (
+	"context"
 	"fmt"
-	"math"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -25,10 +26,11 @@ type regionStore struct {
 	update   view.Update
 }
 
-func newRegionStore(t testing.TB, profileName string, duration time.Duration) *regionStore {
+func newRegionStore(t testing.TB, profileName string, options workload.Options) *regionStore {
 	profile, err := workload.ParseProfile(profileName)
 	require.NoError(t, err)
-	generated := workload.Generate(workload.Options{Profile: profile, Seed: 1, Duration: duration})
+	options.Profile, options.Seed = profile, 1
+	generated := workload.Generate(options)
 	r := &regionStore{Store: view.NewStore(1, 0, nil), state: intent.NewState(), workload: generated}
 	for operations := range slices.Chunk(generated.Initial, 10_000) {
 		r.applyOperations(operations)
@@ -43,7 +45,7 @@ func (r *regionStore) applyOperations(operations []*holdfastv1.Operation) {
 
 func TestWideChangesNotifyASubscriberOncePerSharedQueue(t *testing.T) {
 	t.Parallel()
-	store := newRegionStore(t, "region-0.01x", 300*time.Second)
+	store := newRegionStore(t, "region-0.01x", workload.Options{Duration: 300 * time.Second})
 	hypervisors := store.workload.ListHypervisors()
 	agents, notificationCount := make([]modelAgent, len(hypervisors)), 0
 	for index := range agents {
@@ -150,30 +152,53 @@ func TestReturningAgentsShareThePatchOfABusyPartitionBeyondTheHistory(t *testing
 	require.Less(t, store.CountPackedEntries(), 3*changeCount)
 }
 
-// BenchmarkRegionChanges times Apply and TakeChanges on one of 15 masters, which sends to each agent after 1,500 changes.
-func BenchmarkRegionChanges(b *testing.B) {
-	for _, minSharedViewCount := range []int{math.MaxInt, 128} {
-		b.Run(fmt.Sprint("shared=", minSharedViewCount != math.MaxInt), func(b *testing.B) {
-			store := newRegionStore(b, "region", 5*time.Second)
-			store.SetMinSharedViewCount(minSharedViewCount)
-			var subscribers []*view.Subscriber
-			for hypervisors := range slices.Chunk(store.workload.ListHypervisors(), 15) {
-				subscribers = append(subscribers, store.Subscribe(hypervisors[0], newInventory(nil), func() {}))
-				store.TakeChanges(subscribers[len(subscribers)-1], nil)
-			}
-			var applyDuration, takeDuration time.Duration
-			for index, change := range store.workload.Changes {
-				view.DeriveUpdate(intenttest.Apply(store.state, intenttest.NewRequest(change.Operations...)).Changes, &store.update)
-				start := time.Now()
-				store.Apply(store.state.GetVersion(), &store.update)
-				applied := time.Now()
-				if index%1500 < len(subscribers) {
-					store.TakeChanges(subscribers[index%1500], nil)
+// BenchmarkZoneReturn times the snapshots of a lost zone's agents, on one of the 10 masters that remain.
+func BenchmarkZoneReturn(b *testing.B) {
+	const masterCount, sampleCount = 10, 96
+	outage := workload.Period{Start: workload.RegionLeadIn, End: workload.RegionLeadIn + 35*time.Second}
+	store := newRegionStore(b, "region", workload.Options{Duration: outage.End, Services: true, ZoneLoss: outage})
+	var subscriptions []view.Subscription
+	for _, change := range store.workload.Changes {
+		if change.At >= outage.Start && subscriptions == nil {
+			for index, hypervisor := range store.workload.ListHypervisors() {
+				if index%masterCount < 3 && !workload.IsInLostZone(index) {
+					store.SubscribePassively(hypervisor)
+				} else if workload.IsInLostZone(index) && len(subscriptions) < sampleCount {
+					inventory := newInventory(store.GetRecords(hypervisor))
+					inventory.Version = store.GetVersion()
+					subscriptions = append(subscriptions, view.Subscription{Hypervisor: hypervisor, Inventory: inventory, Notify: func() {}})
 				}
-				applyDuration, takeDuration = applyDuration+applied.Sub(start), takeDuration+time.Since(applied)
 			}
-			b.ReportMetric(float64(applyDuration)/float64(len(store.workload.Changes)), "apply-ns/change")
-			b.ReportMetric(float64(takeDuration)/float64(len(store.workload.Changes)), "take-ns/change")
-		})
+		}
+		store.applyOperations(change.Operations)
 	}
+	measure := func(unit string, run func()) {
+		start := time.Now()
+		pprof.Do(b.Context(), pprof.Labels("phase", "return"), func(context.Context) { run() })
+		b.ReportMetric(time.Since(start).Seconds()*1000/sampleCount, unit)
+	}
+	measure("subscribe-ms/agent", func() {
+		for batch := range slices.Chunk(subscriptions, *subscriptionBatchSize) {
+			store.SubscribeAll(batch)
+		}
+	})
+	var snapshots []view.Changes
+	sketchCount, byteCount := 0, 0
+	measure("take-ms/agent", func() {
+		for _, subscription := range subscriptions {
+			if store.NeedsSketches(subscription.Subscriber) {
+				sketchCount++
+			}
+			snapshots = append(snapshots, store.TakeChanges(subscription.Subscriber, nil))
+		}
+	})
+	measure("compact-ms/agent", func() {
+		for _, snapshot := range snapshots {
+			byteCount += snapshot.Compact().Size
+		}
+	})
+	b.ReportMetric(float64(sketchCount)/sampleCount, "sketches/agent")
+	b.ReportMetric(float64(byteCount)/sampleCount, "bytes/agent")
+	b.ReportMetric(float64(store.GetVersion()-store.GetHistoryHorizon()), "changes-in-history")
+	b.ReportMetric(float64(store.GetVersion()-subscriptions[0].Inventory.Version), "missed-changes")
 }
