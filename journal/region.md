@@ -77,3 +77,7 @@ In run 3 the apply loop fell behind with `Publish` at only 39% of a core. It rel
 2. **When all masters lag, moving agents makes it worse.** In runs 1 to 3 they left one stale master for the next, and the handshakes and snapshots kept all of them behind.
 3. **Admission does not see a master that falls behind.** The leader has no agents, and committed the whole burst while the masters were seconds behind.
 4. **The loss and the return of a zone** have been measured only at `--scale 0.05` and below.
+
+## Question for the next runs
+
+With packed ranges, batched use of the lock and agents that stay, do 15 masters serve the whole profile through `zone-loss`, and which resource limits them?

@@ -51,7 +51,7 @@ func BenchmarkCheck(b *testing.B) {
 	for _, load := range []struct {
 		profile                  string
 		seconds, changesPerBatch int
-	}{{"small", 30, 1}, {"nalora", 75, 1}, {"nalora-2.5x", 75, 1}, {"nalora-10x", 75, 1}, {"region-0.5x", 40, 15}} {
+	}{{"small", 30, 1}, {"nalora", 75, 1}, {"nalora-2.5x", 75, 1}, {"nalora-10x", 75, 1}, {"region-0.05x", 40, 2}, {"region-0.5x", 40, 4}} {
 		b.Run(fmt.Sprintf("%s/%ds", load.profile, load.seconds), func(b *testing.B) {
 			generated := generateWorkload(b, load.profile, workload.Options{Duration: time.Duration(load.seconds) * time.Second, Services: true})
 			s := newSimulation(b)

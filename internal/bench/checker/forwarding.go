@@ -21,6 +21,8 @@ const (
 	peersPerHypervisor            = 16
 	crossTenantPortsPerHypervisor = 3
 	maxServicesPerPair            = 16
+	// maxTracedFlowCount bounds the memory of one tracer, and the tables that it indexes for gateways.
+	maxTracedFlowCount = 1 << 20
 )
 
 // checkForwarding traces packets through the final tables and compares their
@@ -65,7 +67,8 @@ type tracer struct {
 	switches map[string]*trace.Switch
 	random   *rand.Rand
 
-	tracedCount, deliveredCount int
+	// flowCount is that of switches.
+	flowCount, tracedCount, deliveredCount int
 }
 
 // traceHypervisor sends packets from the ports of hypervisor to local ports and
@@ -256,7 +259,8 @@ func (t *tracer) findLocalPort(hypervisor string, number uint32) string {
 
 func (t *tracer) getSwitch(hypervisor string) *trace.Switch {
 	if t.switches[hypervisor] == nil {
-		t.switches[hypervisor] = trace.NewSwitch(t.compile(hypervisor))
+		flows := t.compile(hypervisor)
+		t.switches[hypervisor], t.flowCount = trace.NewSwitch(flows), t.flowCount+len(flows)
 	}
 	return t.switches[hypervisor]
 }

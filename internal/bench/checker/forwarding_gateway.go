@@ -22,7 +22,7 @@ var outsideIPv4, outsideIPv6 = netip.MustParseAddr("198.20.0.1"), netip.MustPars
 func (t *tracer) traceGateway(r *reachability, sender *holdfastv1.Port, destination netip.Addr) {
 	router, routerMAC := r.routers[sender.Network], r.findGatewayMAC(sender.Network)
 	stored, found := t.snapshot.FindResource(intent.KindRouter, router.GetId()).(*intent.Router)
-	if !found || router.Gateway == nil || len(r.floatingByPort[sender.Id]) > 0 && destination.Is4() ||
+	if !found || router.Gateway == nil || t.flowCount > maxTracedFlowCount || len(r.floatingByPort[sender.Id]) > 0 && destination.Is4() ||
 		slices.ContainsFunc(router.Routes, func(route *holdfastv1.Route) bool { return parsePrefix(route.Destination).Contains(destination) }) {
 		return
 	}

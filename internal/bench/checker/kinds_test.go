@@ -30,6 +30,7 @@ func TestEveryKindHasAGeneratorAndAModel(t *testing.T) {
 		expectsPartition := kind != intent.KindHypervisor && kind != intent.KindFloatingIP
 		model := &tenantModel{
 			partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{}, references: map[[2]*partition]int{},
+			hypervisors: map[uint32]*hypervisorView{},
 		}
 		model.applyEvent(resourceEvent{resource: samples[kind]})
 		if hasPartition := len(model.touched) > 0; hasPartition != expectsPartition {

@@ -26,10 +26,13 @@ func (c *checker) buildModel(replayed *replay) map[string][]subscription {
 	forEachIndex(len(tenants), func(index int, flows *[]flow.Flow) {
 		defer phase.doneCount.Add(1)
 		model := &tenantModel{
-			flows: flows, mayRecompile: len(tenants[index]) <= maxRecompiledEventCount, partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{},
+			flows: flows, defersFragments: len(tenants[index]) > maxRecompiledEventCount, partitions: map[entry.PartitionID]*partition{}, routers: map[uint32]*intent.Router{},
 			hypervisors: map[uint32]*hypervisorView{}, references: map[[2]*partition]int{},
 		}
 		model.applyEvents(tenants[index])
+		if model.defersFragments {
+			model.buildFragments()
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		for number, view := range model.hypervisors {
@@ -40,22 +43,36 @@ func (c *checker) buildModel(replayed *replay) map[string][]subscription {
 	return subscriptions
 }
 
-// hypervisorView is one hypervisor's share of a tenant.
+// hypervisorView is one hypervisor's share of a tenantModel.
 type hypervisorView struct {
 	subscriptions []subscription
-	current       map[*partition]int // Indexes into subscriptions.
+	current       map[*partition]heldPartition
+	parts         map[uint32]*viewPart // By tenant.
+}
+
+// heldPartition has an index into hypervisorView.subscriptions, and the number of the view's parts that need the partition.
+type heldPartition struct{ index, partCount int }
+
+// viewPart is what the ports and gateways of one tenant need on one hypervisor. A model may have most tenants of a run.
+type viewPart struct {
+	view       *hypervisorView
+	hypervisor uint32
+	resources  []intent.Resource
+	needed     []*partition
+	isChanged  bool
 }
 
 type tenantModel struct {
-	partitions   map[entry.PartitionID]*partition
-	routers      map[uint32]*intent.Router // By attached network.
-	hypervisors  map[uint32]*hypervisorView
-	flows        *[]flow.Flow
-	mayRecompile bool
+	partitions  map[entry.PartitionID]*partition
+	routers     map[uint32]*intent.Router // By attached network.
+	hypervisors map[uint32]*hypervisorView
+	flows       *[]flow.Flow
+	// defersFragments leaves the flows to buildFragments.
+	defersFragments bool
 
 	// The work of the current step.
 	touched      []*partition
-	changedViews []uint32
+	changedParts []*viewPart
 	// references is the net change in the references of routers to networks and
 	// of rules to remote groups. A change may alter the views that have either end.
 	references map[[2]*partition]int
@@ -115,7 +132,7 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 		}
 		for _, candidate := range resource.Gateway.ListCandidates() {
 			touch(entry.PartitionLocalPorts, candidate.Hypervisor).fragment.recordLocalPort(event, localPort{context: entry.PortNetwork{Slot: candidate.Slot}, roots: []*fragment{router.fragment}})
-			m.changedViews = append(m.changedViews, candidate.Hypervisor)
+			m.recordLocalEvent(candidate.Hypervisor, event)
 		}
 	case *intent.Port:
 		touch(entry.PartitionNetwork, resource.Network)
@@ -135,9 +152,36 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 		for _, hypervisor := range [...]uint32{resource.Hypervisor, resource.Target.Hypervisor} {
 			if hypervisor != 0 {
 				touch(entry.PartitionLocalPorts, hypervisor).fragment.recordLocalPort(event, m.newLocalPort(resource, hypervisor))
-				m.changedViews = append(m.changedViews, hypervisor)
+				m.recordLocalEvent(hypervisor, event)
 			}
 		}
+	}
+}
+
+// recordLocalEvent takes the event of a port or a gateway on hypervisor.
+func (m *tenantModel) recordLocalEvent(hypervisor uint32, event resourceEvent) {
+	view, metadata := m.hypervisors[hypervisor], event.resource.GetMetadata()
+	if view == nil {
+		view = &hypervisorView{current: map[*partition]heldPartition{}, parts: map[uint32]*viewPart{}}
+		m.hypervisors[hypervisor] = view
+	}
+	part := view.parts[metadata.Tenant]
+	if part == nil {
+		part = &viewPart{view: view, hypervisor: hypervisor}
+		view.parts[metadata.Tenant] = part
+	}
+	part.resources = slices.DeleteFunc(part.resources, func(other intent.Resource) bool {
+		return other.GetKind() == event.resource.GetKind() && other.GetMetadata().ID == metadata.ID
+	})
+	if !event.removed {
+		part.resources = append(part.resources, event.resource)
+	}
+	m.markChanged(part)
+}
+
+func (m *tenantModel) markChanged(part *viewPart) {
+	if !part.isChanged {
+		part.isChanged, m.changedParts = true, append(m.changedParts, part)
 	}
 }
 
@@ -145,38 +189,67 @@ func (m *tenantModel) finishStep(now step) {
 	if len(m.references) > 0 {
 		recordEdges(m.references, now)
 		for reference := range m.references {
-			m.changedViews = slices.AppendSeq(slices.AppendSeq(m.changedViews, maps.Keys(reference[0].subscribers)), maps.Keys(reference[1].subscribers))
+			for _, end := range reference {
+				for part := range end.subscribers {
+					m.markChanged(part)
+				}
+			}
 		}
 		clear(m.references)
 	}
-	slices.Sort(m.changedViews)
-	needed := map[*partition]bool{}
-	for _, hypervisor := range slices.Compact(m.changedViews) {
+	// Additions come first, so that a partition that passes from one part to another keeps its subscription.
+	needed, previous := map[*partition]bool{}, make([][]*partition, len(m.changedParts))
+	for index, part := range m.changedParts {
 		clear(needed)
-		m.collectNeededPartitions(hypervisor, needed)
-		m.updateSubscriptions(hypervisor, needed, now)
+		m.collectNeededPartitions(part, needed)
+		previous[index], part.needed = part.needed, slices.AppendSeq(make([]*partition, 0, len(needed)), maps.Keys(needed))
+		for _, required := range part.needed {
+			m.addNeeded(part, required, now)
+		}
+	}
+	for index, part := range m.changedParts {
+		for _, subscribed := range previous[index] {
+			part.removeNeeded(subscribed, now)
+		}
+		part.isChanged = false
 	}
 	for _, touched := range m.touched {
 		// A partition that no switch has keeps its events until one subscribes.
-		if len(touched.pending) > 0 && len(touched.subscribers) > 0 {
-			*m.flows = touched.updateFragment(now, m.mayRecompile, *m.flows)
+		if !m.defersFragments && len(touched.pending) > 0 && len(touched.subscribers) > 0 {
+			*m.flows = touched.updateFragment(now, touched.pending, len(touched.resources) <= maxRecompiledResources, *m.flows)
+			touched.pending = touched.pending[:0]
 		}
 	}
-	m.touched, m.changedViews = m.touched[:0], m.changedViews[:0]
+	m.touched, m.changedParts = m.touched[:0], m.changedParts[:0]
+}
+
+// buildFragments compiles the pending events of all partitions that a switch has had, on all cores.
+func (m *tenantModel) buildFragments() {
+	partitions := slices.SortedFunc(maps.Values(m.partitions), func(a, b *partition) int { return cmp.Compare(len(b.pending), len(a.pending)) })
+	forEachIndex(len(partitions), func(index int, flows *[]flow.Flow) {
+		p := partitions[index]
+		for start, end := 0, 1; p.subscribers != nil && start < len(p.pending); start, end = end, end+1 {
+			for end < len(p.pending) && p.pending[end].step == p.pending[start].step {
+				end++
+			}
+			*flows = p.updateFragment(p.pending[start].step, p.pending[start:end], false, *flows)
+		}
+		*p = partition{}
+	})
 }
 
 // collectNeededPartitions is the definition of a view: the networks of the
 // local ports, their services, their routers and the routers' other networks, the rules of the
 // ports' groups, and the members of the groups that those rules name. A gateway
 // needs its router, the router's networks, and the services of its provider network.
-func (m *tenantModel) collectNeededPartitions(hypervisor uint32, needed map[*partition]bool) {
+func (m *tenantModel) collectNeededPartitions(part *viewPart, needed map[*partition]bool) {
 	require := func(kind entry.PartitionKind, number uint32) (required *partition, isNew bool) {
 		required = m.getPartition(kind, number)
 		isNew, needed[required] = !needed[required], true
 		return required, isNew
 	}
-	local, _ := require(entry.PartitionLocalPorts, hypervisor)
-	for _, resource := range local.resources {
+	require(entry.PartitionLocalPorts, part.hypervisor)
+	for _, resource := range part.resources {
 		if router, isRouter := resource.(*intent.Router); isRouter {
 			require(entry.PartitionRouter, router.Number)
 			require(entry.PartitionServices, router.Gateway.Network)
@@ -223,25 +296,29 @@ func getRemoteKind(rule *intent.SecurityRule) entry.PartitionKind {
 	return entry.PartitionSources
 }
 
-func (m *tenantModel) updateSubscriptions(hypervisor uint32, needed map[*partition]bool, now step) {
-	view := m.hypervisors[hypervisor]
-	if view == nil {
-		view = &hypervisorView{current: map[*partition]int{}}
-		m.hypervisors[hypervisor] = view
+func (m *tenantModel) addNeeded(part *viewPart, required *partition, now step) {
+	view := part.view
+	held := view.current[required]
+	if held.partCount == 0 {
+		held.index, view.subscriptions = len(view.subscriptions), append(view.subscriptions, subscription{required.fragment, span{now, lastStep}})
+		m.touched = append(m.touched, required)
 	}
-	for subscribed, index := range view.current {
-		if !needed[subscribed] {
-			view.subscriptions[index].end = now
-			delete(subscribed.subscribers, hypervisor)
-			delete(view.current, subscribed)
-		}
+	held.partCount++
+	if view.current[required] = held; required.subscribers == nil {
+		required.subscribers = map[*viewPart]int{}
 	}
-	for required := range needed {
-		if _, found := view.current[required]; !found {
-			view.current[required] = len(view.subscriptions)
-			view.subscriptions = append(view.subscriptions, subscription{required.fragment, span{now, lastStep}})
-			required.subscribers[hypervisor] = struct{}{}
-			m.touched = append(m.touched, required)
-		}
+	required.subscribers[part]++
+}
+
+func (part *viewPart) removeNeeded(subscribed *partition, now step) {
+	if subscribed.subscribers[part]--; subscribed.subscribers[part] == 0 {
+		delete(subscribed.subscribers, part)
+	}
+	view := part.view
+	held := view.current[subscribed]
+	held.partCount--
+	if view.current[subscribed] = held; held.partCount == 0 {
+		view.subscriptions[held.index].end = now
+		delete(view.current, subscribed)
 	}
 }

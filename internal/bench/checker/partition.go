@@ -8,10 +8,10 @@ import (
 
 // maxRecompiledResources is the size up to which a partition is recompiled from scratch at each change, which covers all of
 // profile small. For a larger one that would take milliseconds per change, so only the changed resources are compiled.
-// Tenants that are modeled together take one core, so with more than maxRecompiledEventCount events that applies to all their partitions.
+// That applies to all partitions of a model with more than maxRecompiledEventCount events, which are then compiled in parallel.
 const (
 	maxRecompiledResources  = 1024
-	maxRecompiledEventCount = 200_000
+	maxRecompiledEventCount = 15_000
 )
 
 // partition is the working state behind a fragment. A PartitionLocalPorts
@@ -30,12 +30,12 @@ type partition struct {
 	current        map[flow.Flow]int
 	producerCounts []int
 
-	// subscribers has the numbers of the hypervisors whose view has the partition.
-	subscribers map[uint32]struct{}
+	// subscribers counts the references of the parts that need the partition. It is nil until the first.
+	subscribers map[*viewPart]int
 }
 
 func newPartition(id entry.PartitionID) *partition {
-	return &partition{id: id, fragment: &fragment{id: id}, resources: map[resourceKey]intent.Resource{}, current: map[flow.Flow]int{}, subscribers: map[uint32]struct{}{}}
+	return &partition{id: id, fragment: &fragment{id: id}, resources: map[resourceKey]intent.Resource{}, current: map[flow.Flow]int{}}
 }
 
 func (p *partition) recordEvent(event resourceEvent) {
@@ -48,8 +48,8 @@ func (p *partition) recordEvent(event resourceEvent) {
 	p.pending, p.featureVersion = append(p.pending, event), event.featureVersion
 }
 
-// updateFragment records which flows appear and disappear at now. It returns buffer for reuse.
-func (p *partition) updateFragment(now step, mayRecompile bool, buffer []flow.Flow) []flow.Flow {
+// updateFragment records which flows appear and disappear at now, by events, or by all resources if recompiles is set. It returns buffer for reuse.
+func (p *partition) updateFragment(now step, events []resourceEvent, recompiles bool, buffer []flow.Flow) []flow.Flow {
 	// affected collects the flows whose count may end at 0.
 	affected := buffer[:0]
 	countFlows := func(resource intent.Resource, featureVersion uint32, sign int) {
@@ -68,7 +68,7 @@ func (p *partition) updateFragment(now step, mayRecompile bool, buffer []flow.Fl
 			affected = affected[:start]
 		}
 	}
-	if mayRecompile && len(p.resources) <= maxRecompiledResources {
+	if recompiles {
 		for previous, index := range p.current {
 			affected, p.producerCounts[index] = append(affected, previous), 0
 		}
@@ -76,11 +76,10 @@ func (p *partition) updateFragment(now step, mayRecompile bool, buffer []flow.Fl
 			countFlows(resource, p.featureVersion, 1)
 		}
 	} else {
-		for _, event := range p.pending {
+		for _, event := range events {
 			countFlows(event.resource, event.featureVersion, event.getSign())
 		}
 	}
-	p.pending = p.pending[:0]
 	for _, candidate := range affected {
 		if index, found := p.current[candidate]; found && p.producerCounts[index] == 0 {
 			p.fragment.lifetimes[index].end = now
