@@ -71,7 +71,20 @@ type generator struct {
 // applied in order. A tenant grows by at most one port, one rule and one group
 // member, so the shape of the load does not drift with the length of the run.
 func Generate(options Options) *Workload {
-	g := newGenerator(options.Profile, options.Seed)
+	return newGenerator(options.Profile, options.Seed).generateWorkload(options)
+}
+
+// NewEndlessLoad returns the initial intent of profile, and a function that generates the next of its changes. Its hot
+// tenants have no hot port: the changes of one port are sequential, so that port's round trip would limit a high rate.
+func NewEndlessLoad(profile Profile, seed uint64) (initial []*holdfastv1.Operation, generateChange func() (operation *holdfastv1.Operation, orderingKey string)) {
+	g := newGenerator(profile, seed)
+	for index := range g.tenants {
+		g.tenants[index].hot = false
+	}
+	return g.generateWorkload(Options{Profile: profile}).Initial, g.generateChange
+}
+
+func (g *generator) generateWorkload(options Options) *Workload {
 	result := &Workload{}
 	for index := range g.hypervisorCount {
 		result.Initial = append(result.Initial, newHypervisorPut(index))
