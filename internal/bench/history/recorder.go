@@ -39,7 +39,7 @@ func (r *Recorder) Apply(batch *vswitch.Batch) error {
 	prefetch.Slice(r.encoder.encoded[max(len(r.encoder.encoded)-1, 0):min(len(r.encoder.encoded)+maxEncodedBatchSize/2, cap(r.encoder.encoded))])
 	err := r.Switch.Apply(batch)
 	if err == nil {
-		r.recordBatch(r.views.addBatch(batch))
+		r.recordBatch(r.views.addBatch(batch, r.previous.Fence.Version))
 	}
 	return err
 }

@@ -8,14 +8,20 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
-// openViews has the IDs of a switch's pending views.
-type openViews []uint32
+// openViews has a switch's pending views, oldest first.
+type openViews []openView
 
-// addBatch returns the Slicing and the PortWriteCount of batch.
-func (v *openViews) addBatch(batch *vswitch.Batch) (slicing vswitch.Slicing, portWriteCount uint64) {
-	*v = slices.DeleteFunc(*v, func(id uint32) bool { return slices.Contains(batch.Slicing.Closed, id) })
+type openView struct {
+	id uint32
+	// completeVersion is the switch's version before the batch that opened it.
+	completeVersion uint64
+}
+
+// addBatch returns the Slicing and the PortWriteCount of batch, which follows previousVersion.
+func (v *openViews) addBatch(batch *vswitch.Batch, previousVersion uint64) (slicing vswitch.Slicing, portWriteCount uint64) {
+	*v = slices.DeleteFunc(*v, func(view openView) bool { return slices.Contains(batch.Slicing.Closed, view.id) })
 	for _, opened := range batch.Slicing.Opened {
-		*v = append(*v, opened.ID)
+		*v = append(*v, openView{opened.ID, previousVersion})
 	}
 	if batch.Slicing.SliceOf != 0 {
 		for index := range batch.Puts {
@@ -27,15 +33,21 @@ func (v *openViews) addBatch(batch *vswitch.Batch) (slicing vswitch.Slicing, por
 	return batch.Slicing, portWriteCount
 }
 
-// GetCompleteVersion returns the switch's version, or the one before it while a view is pending.
+// GetCompleteVersion returns the last version of which the switch has all flows.
 func (r *Recorder) GetCompleteVersion() uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.previous.Fence.Version - uint64(min(1, len(r.views)))
+	if len(r.views) > 0 {
+		return r.views[0].completeVersion
+	}
+	return r.previous.Fence.Version
 }
 
 func (v *openViews) closeAll() (slicing vswitch.Slicing) {
-	slicing.Closed, *v = *v, nil
+	for _, view := range *v {
+		slicing.Closed = append(slicing.Closed, view.id)
+	}
+	*v = nil
 	return slicing
 }
 
