@@ -18,19 +18,27 @@ const (
 	floodDelay = time.Second
 	// floodStartRate is the callers that start per second: ten times a cluster's capacity.
 	floodStartRate = 250_000
+	// callerStackBytes covers a call of the client.
+	callerStackBytes = 10 << 10
 )
 
-// RunFlood has each caller of flood send one transaction after another, until loadContext
+// PrepareFlood creates the callers of flood, and returns once their stacks are resident. Creating them
+// during the load would stall this process, and the stall would count as the other tenants' latency.
+//
+// run, which must be called, has each caller send one transaction after another, until loadContext
 // ends. It returns the calls once all have returned. Ending ctx abandons them. Calls that
 // were only refused are left out, so any effect of theirs differs from the checker's model.
-func RunFlood(ctx, loadContext context.Context, applier Applier, flood *workload.Flood, seed uint64) []history.Call {
+func PrepareFlood(ctx, loadContext context.Context, applier Applier, flood *workload.Flood, seed uint64) (run func() []history.Call) {
 	g := NewGenerator(applier)
 	calls := make([][]history.Call, flood.CallerCount)
 	var callers sync.WaitGroup
-	start := time.Now().Add(floodDelay)
+	startSignals := make([]chan struct{}, flood.CallerCount)
 	for index := range calls {
-		time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / floodStartRate)))
+		startSignals[index] = make(chan struct{})
 		callers.Go(func() {
+			growStack(index)
+			startSignals[index] <- struct{}{}
+			<-startSignals[index]
 			random := rand.New(rand.NewPCG(seed, uint64(index)))
 			for loadContext.Err() == nil {
 				if call := g.sendFloodCall(ctx, loadContext, flood.GenerateOperations(random)); call.Outcome != history.Refused {
@@ -38,9 +46,26 @@ func RunFlood(ctx, loadContext context.Context, applier Applier, flood *workload
 				}
 			}
 		})
+		<-startSignals[index]
 	}
-	callers.Wait()
-	return slices.Concat(calls...)
+	return func() []history.Call {
+		start := time.Now().Add(floodDelay)
+		for index, signal := range startSignals {
+			time.Sleep(time.Until(start.Add(time.Duration(index) * time.Second / floodStartRate)))
+			close(signal)
+		}
+		callers.Wait()
+		return slices.Concat(calls...)
+	}
+}
+
+// growStack writes callerStackBytes of the stack. Its argument and result keep the compiler from omitting that.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [callerStackBytes]byte
+	frame[index%len(frame)]++
+	return frame[0]
 }
 
 // sendFloodCall outlasts loadContext only to resolve an unknown outcome.

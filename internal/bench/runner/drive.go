@@ -74,6 +74,10 @@ func (r *run) driveLoad(ctx context.Context) error {
 	if r.Replay != nil {
 		generator.ConflictTimeout = replayConflictTimeout
 	}
+	runFlood := func() []history.Call { return nil }
+	if r.workload.Flood != nil {
+		runFlood = load.PrepareFlood(callContext, loadContext, pool, r.workload.Flood, r.Seed)
+	}
 	r.loadInterval.Start = time.Now()
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -81,9 +85,7 @@ func (r *run) driveLoad(ctx context.Context) error {
 		r.evidence.Calls = append(r.evidence.Calls, calls...)
 	})
 	var floodCalls []history.Call
-	if r.workload.Flood != nil {
-		group.Go(func() { floodCalls = load.RunFlood(callContext, loadContext, pool, r.workload.Flood, r.Seed) })
-	}
+	group.Go(func() { floodCalls = runFlood() })
 	group.Go(func() { r.runBulkReads(loadContext) })
 	if !r.Scenario.Idle {
 		group.Go(func() { r.runProbes(loadContext, sampler) })
