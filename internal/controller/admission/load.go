@@ -34,7 +34,10 @@ const (
 	// tailDecay per sample to no less than initialHeavyRate, and keep it from growing above that for tailTimeout.
 	tailDecay   = 0.5
 	tailTimeout = 10 * time.Second
-	// The switches report late, so work that is mostly theirs grows by at most maxWideGrowth above initialHeavyRate.
+	// That time passes idleTailSpeed times as fast while the delivery is idle.
+	idleTailSpeed = 5
+	// The switches report late, so work that is mostly theirs grows by at most maxWideGrowth above
+	// initialHeavyRate, unless their delivery is still idle.
 	maxWideGrowth = 1.1
 	// A shortage that begins while the heavy tenants use under two thirds of their rate probably has another cause, such as
 	// a failover. For graceTimeout, which outlasts one report of each switch, the rate stays above their demand.
@@ -152,13 +155,16 @@ func (l *loadEstimator) adjustLimits(gauge *pressureGauge) {
 	if gauge.hasSlowTail && isWide {
 		l.slowTailFor, l.heavyRate = tailTimeout, max(l.heavyRate*tailDecay, min(l.heavyRate, initialHeavyRate))
 	}
+	if gauge.hasIdleDelivery {
+		l.slowTailFor = max(0, l.slowTailFor-(idleTailSpeed-1)*sampleInterval)
+	}
 	if !l.isShort {
 		l.caution = max(0, l.caution-sampleInterval)
 		growth := min(l.getGrowth(), gauge.maxGrowth, max(1, 1/gauge.latest.getMax()))
 		limit := 2 * l.heavyWork.rate
 		if l.slowTailFor > 0 {
 			limit = min(limit, l.heavyRate)
-		} else if isWide && l.contendedFor > 0 {
+		} else if isWide && l.contendedFor > 0 && !gauge.hasIdleDelivery {
 			limit = min(limit, l.heavyRate*maxWideGrowth)
 		}
 		l.heavyRate = min(l.heavyRate*growth, max(limit, initialHeavyRate))

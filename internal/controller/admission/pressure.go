@@ -22,6 +22,8 @@ const (
 	// The heavy rate grows by only busyGrowth while the apply loop is above busyApplyUtilization. It would otherwise pass the
 	// loop's capacity before a delay shows. Without any growth, tenants that a stall has queued could never catch up.
 	busyApplyUtilization, busyGrowth = 0.75, 1.01
+	// idlePressure leaves room for the growth of four samples, which is about as late as the switches report.
+	idlePressure = 0.4
 
 	// severePressure is the pressure above which the allowance falls too.
 	severePressure = 10
@@ -71,11 +73,14 @@ func (m *recentMinimum) getMinimum() time.Duration { return min(m.current, m.pre
 type pressureGauge struct {
 	latest, previous pressure
 	// hasSlowTail says that light tenants have found TailDeliveryDelay above maxDeliveryDelay,
-	// or SenderPressure above maxSenderPressure, in the last sample.
+	// or SenderPressure above maxSenderPressure, in the last two samples.
 	hasSlowTail bool
-	baseDelay   recentMinimum
 	// maxGrowth keeps the next sample of the heavy rate within the limits.
 	maxGrowth float64
+	// hasIdleDelivery says that both are below idlePressure of those limits, and tailPressure is the higher ratio.
+	hasIdleDelivery bool
+	tailPressure    float64
+	baseDelay       recentMinimum
 }
 
 func (g *pressureGauge) addSample(now time.Time, elapsed time.Duration, measured Measurements, hasLightTenants bool) {
@@ -85,9 +90,10 @@ func (g *pressureGauge) addSample(now time.Time, elapsed time.Duration, measured
 		delivery: measured.DeliveryDelay.Seconds() / maxIdleDelay.Seconds(),
 		outcomes: measured.OutcomePressure,
 	}
-	g.hasSlowTail = hasLightTenants &&
-		(measured.TailDeliveryDelay-g.baseDelay.getMinimum() > maxDeliveryDelay || measured.SenderPressure > maxSenderPressure)
 	g.maxGrowth = math.Inf(1)
+	tailPressure := max((measured.TailDeliveryDelay-g.baseDelay.getMinimum()).Seconds()/maxDeliveryDelay.Seconds(), measured.SenderPressure/maxSenderPressure)
+	g.hasSlowTail, g.hasIdleDelivery = hasLightTenants && min(tailPressure, g.tailPressure) > 1, tailPressure < idlePressure
+	g.tailPressure = tailPressure
 	if hasLightTenants {
 		seconds := max(elapsed, sampleInterval).Seconds()
 		g.latest.log = max(measured.BatchSeconds/seconds/maxApplyUtilization, measured.SquaredBatchSeconds/seconds/maxApplyWait.Seconds(),

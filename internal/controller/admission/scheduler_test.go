@@ -11,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 const (
@@ -237,7 +235,7 @@ func TestLargeTenantIsNotDelayedWhileNoResourceIsShort(t *testing.T) {
 }
 
 func TestFastLargeTenantIsNotDelayedAtItsStart(t *testing.T) {
-	knownbug.ExpectFailure(t, "the tenant is delayed", func(t *testing.T) { checkLargeTenantIsNotDelayed(t, 10_000, 0) })
+	checkLargeTenantIsNotDelayed(t, 10_000, 0)
 }
 
 func TestLargeTenantDoesNotWaitForTheLargeTransactionsOfAnother(t *testing.T) {
@@ -516,5 +514,24 @@ func TestBusyClusterRegainsItsRateAfterAStall(t *testing.T) {
 	})
 	for tenant := range uint32(tenantCount) {
 		assert.Less(t, c.maxLatency[1+tenant], 20*time.Millisecond, "tenant %d", 1+tenant)
+	}
+}
+
+func TestSlowTailDelaysALargeTenantOnlyBriefly(t *testing.T) {
+	for _, test := range []struct{ tailDuration, recoveryDuration time.Duration }{{sampleInterval, 0}, {500 * time.Millisecond, 4 * time.Second}} {
+		c := runCluster(t, 1, test.recoveryDuration+2*time.Second, func(c *testCluster) {
+			c.measureFrom = c.measureFrom.Add(test.recoveryDuration)
+			c.startLightLoad()
+			c.startOpenLoop(1, 4000, wideCost)
+			start := warmUpDuration + sampleInterval/2
+			for _, step := range []struct{ at, backlog time.Duration }{{start, time.Second}, {start + test.tailDuration, 0}} {
+				time.AfterFunc(step.at, func() {
+					c.mutex.Lock()
+					defer c.mutex.Unlock()
+					c.tailBacklog = step.backlog
+				})
+			}
+		})
+		assert.Less(t, c.maxLatency[1], 10*time.Millisecond, "after a slow tail of %v", test.tailDuration)
 	}
 }
