@@ -126,6 +126,10 @@ func runOnce(ctx context.Context, config Config) error {
 		// The queued calls hold their shares of the write pool, and the rest of it is for the light tenants.
 		MaxQueuedCalls:    int(config.MaxConcurrentWrites / 4),
 		GetSenderPressure: c.sessionServer.GetCPUPressure,
+		GetMasterLag: func() time.Duration {
+			median, _ := c.sessionServer.GetMasterLags()
+			return median
+		},
 		GetBacklogs: func() (typical, tail time.Duration) {
 			return c.sessionServer.GetBacklogAge(), c.sessionServer.GetTailBacklogAge()
 		},

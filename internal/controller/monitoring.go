@@ -72,6 +72,7 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	c.collectSuspectMetrics(scrape, node.Members)
 	scrape.AddCounter("leader_changes", "Leaders that this process has seen.", node.LeaderChanges)
 	scrape.AddGauge("queued_transactions", "Transactions that wait because their tenant is above its share.", float64(c.writes.Scheduler.GetQueuedCount()))
+	scrape.AddFlag("limited_by_master_lag", "Whether admission delays the busiest tenants because most masters are behind the log.", c.writes.Scheduler.IsLimitedByMasterLag())
 	scrape.AddGauge("raft_term", "The Raft term.", float64(node.Term))
 	scrape.AddGauge("commit_index", "The last log index known to be committed.", float64(node.CommitIndex))
 	scrape.AddGauge("applied_index", "The intent version of this replica.", float64(node.AppliedIndex))

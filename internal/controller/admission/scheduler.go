@@ -181,6 +181,13 @@ func (s *Scheduler[Item]) IsRateLimited() bool {
 	return s.load.isRateLimited()
 }
 
+// IsLimitedByMasterLag reports whether the masters' lag limits the work of all tenants.
+func (s *Scheduler[Item]) IsLimitedByMasterLag() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.load.masters.isActive()
+}
+
 // IsFull reports whether Submit would refuse a request of key, so that the caller need not build it.
 func (s *Scheduler[Item]) IsFull(key Key) bool {
 	s.mutex.Lock()

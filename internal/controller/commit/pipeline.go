@@ -34,6 +34,8 @@ type Config struct {
 	MaxQueuedCalls int
 	// GetSenderPressure returns admission.Measurements.SenderPressure.
 	GetSenderPressure func() float64
+	// GetMasterLag returns admission.Measurements.MasterLag.
+	GetMasterLag func() time.Duration
 	// GetBacklogs returns admission.Measurements.DeliveryDelay and TailDeliveryDelay.
 	GetBacklogs func() (typical, tail time.Duration)
 }
@@ -135,7 +137,7 @@ func (p *Pipeline) getMeasurements() admission.Measurements {
 	return admission.Measurements{
 		BatchSeconds: batchSeconds, SquaredBatchSeconds: squaredBatchSeconds, ReplicaBacklog: p.config.GetReplicaLag().Backlog,
 		DeliveryDelay: deliveryDelay, TailDeliveryDelay: tailDeliveryDelay, SenderPressure: p.config.GetSenderPressure(),
-		OutcomePressure: p.outcomes.measurePressure(machine.GetRequestBytes(), machine.GetRecordedRequestCount()),
+		MasterLag: p.config.GetMasterLag(), OutcomePressure: p.outcomes.measurePressure(machine.GetRequestBytes(), machine.GetRecordedRequestCount()),
 	}
 }
 

@@ -38,8 +38,8 @@ func newLocalLog(t *testing.T, featureVersion uint32, leaderOffset time.Duration
 	require.NoError(t, machine.Restore(0, &checkpoint))
 	l.Pipeline = NewPipeline(Config{
 		Machine: machine, MaxQueuedCalls: 16, WaitForRead: func(context.Context) error { return nil },
-		GetSenderPressure: func() float64 { return 0 },
-		GetBacklogs:       func() (typical, tail time.Duration) { return 0, 0 }, GetReplicaLag: func() consensus.ReplicaLag { return consensus.ReplicaLag{} },
+		GetSenderPressure: func() float64 { return 0 }, GetMasterLag: func() time.Duration { return 0 },
+		GetBacklogs: func() (typical, tail time.Duration) { return 0, 0 }, GetReplicaLag: func() consensus.ReplicaLag { return consensus.ReplicaLag{} },
 		StartProposals: func(proposals []consensus.Proposal) {
 			for _, proposal := range proposals {
 				proposal.Finish(l.applyCommand(proposal.Command), nil)
