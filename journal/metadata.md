@@ -25,6 +25,10 @@ The names travel in the view, 11 bytes to an entry, and only to the port's own h
 
 Nova looks at `X-Metadata-Provider` before the instance's headers, so the proxy copies three of the guest's headers and removes the rest.
 
+## IPv6
+
+The address is `fe80::` followed by the IPv4 one, as in Neutron, so it needs no field. A guest uses a link-local source, which need not follow from its MAC. A flow for the EUI-64 address alone would have failed with NetworkManager's default, so the switch replaces only the prefix, by one that holds the slot and the hash. That takes four flows for a port with IPv6. The agent answers the solicitation, which no flow can on the kernel datapath.
+
 ## What failed
 
 - **A killed agent's guest got "connection refused".** The kernel removes a namespace some milliseconds after its last process, and answers each SYN with a reset meanwhile. An nftables rule that dropped those resets still failed on a loaded machine, probably because the kernel removes a namespace's hooks before its devices. Now only the packets of the listener's sockets, which have a mark, have a usable route. The guest's retransmission then reaches the next agent, after 1 s in the test. Of 2,500 connection attempts in the 50 ms after 25 kills, the rule let 12 be refused, and the mark none.
@@ -32,6 +36,6 @@ Nova looks at `X-Metadata-Provider` before the instance's headers, so the proxy 
 
 ## Limits
 
-A connection does not move with the guest, and so the proxy closes each after one request. There is no metadata over IPv6.
+A connection does not move with the guest, and so the proxy closes each after one request.
 
 The proxy's veth device ends with the agent, and on the userspace datapath that costs tunnel packets. A stream of about 1,000 packets per second lost 49 to 63 in 40 restarts, none without `--metadata-url`, and 13 when an unrelated veth pair was created and deleted 40 times. A static route from `ovs/route/add` did not help. A fix needs a device that outlives the agent, such as a permanent veth pair with an ipvlan child in the proxy's namespace; that is untried.

@@ -22,6 +22,18 @@ const (
 	metadataTagMask                          = 1<<metadataTagWidth - 1
 )
 
+// In IPv6 the service has the link-local address that ends in its IPv4 address. The proxy knows a guest by
+// a /64 that consists of MetadataIPv6Prefix and an address of 240.0.0.0/4, followed by the guest's interface ID.
+const MetadataIPv6Prefix = 0xfd48_4600
+
+// GetMetadataIPv6 returns the IPv6 address of the service at serviceIP, by default fe80::a9fe:a9fe.
+func GetMetadataIPv6(serviceIP IP) IPv6 { return IPv6{LinkLocalRange.IP.High, uint64(serviceIP)} }
+
+// GetProxiedIPv6 returns the address with interfaceID in the /64 of proxiedIP, or of MetadataProxyIP.
+func GetProxiedIPv6(proxiedIP IP, interfaceID uint64) IPv6 {
+	return IPv6{MetadataIPv6Prefix<<32 | uint64(proxiedIP), interfaceID}
+}
+
 // PortMetadata says that a local port, whose guest has MAC, reaches the service at ServiceIP.
 type PortMetadata struct {
 	Slot      uint16
@@ -39,7 +51,7 @@ func (e Entry) PortMetadata() PortMetadata {
 	return PortMetadata{e.getSettingSlot(), IP(e.Key), MAC(e.Value)}
 }
 
-// MetadataSource translates one IP of such a port to ProxiedIP.
+// MetadataSource translates one IP of such a port to ProxiedIP. With an IP of 0 it translates all its link-local IPv6 addresses.
 type MetadataSource struct {
 	IP, ServiceIP, ProxiedIP IP
 }

@@ -59,7 +59,7 @@ var features = []*feature{
 	&peerOwnerFeature,
 	&publicAddressFeature,
 	&metadataFeature, &portLimitFeature, &sharingFeature,
-	&gatewaySourceFeature, &detachedCIDRFeature,
+	&gatewaySourceFeature, &detachedCIDRFeature, &ipv6MetadataFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

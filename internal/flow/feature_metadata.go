@@ -67,6 +67,9 @@ var metadataFeature = feature{
 		entry.KindMetadataSource: {
 			func(record entry.Record) flowList {
 				source := record.MetadataSource()
+				if source.IP == 0 {
+					return compileIPv6MetadataSource(source)
+				}
 				return flowList{
 					newFlow(shapeMetadataRequest, packWords(uint32(entry.GetProxiedSlot(source.ProxiedIP)), uint32(source.IP)), uint64(source.ServiceIP), uint64(source.ProxiedIP)),
 					newFlow(shapeMetadataReply, 0, uint64(source.ProxiedIP), packWords(uint32(source.ServiceIP), uint32(source.IP))),
@@ -74,6 +77,9 @@ var metadataFeature = feature{
 			},
 			func(record entry.Record, names Names) string {
 				source := record.MetadataSource()
+				if source.IP == 0 {
+					return fmt.Sprintf("%s: reaches the metadata service at %s, from link-local addresses only", names.Port(entry.GetProxiedSlot(source.ProxiedIP)), entry.GetMetadataIPv6(source.ServiceIP))
+				}
 				return fmt.Sprintf("%s: %s is %s to the metadata proxy", names.Port(entry.GetProxiedSlot(source.ProxiedIP)), source.IP, source.ProxiedIP)
 			},
 		},

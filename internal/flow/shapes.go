@@ -152,6 +152,10 @@ const (
 	shapeDomainTenant
 	shapeGatewaySource
 	shapeGatewayOwnSource
+	shapeIPv6MetadataRequest
+	shapeIPv6MetadataDrop
+	shapeIPv6MetadataSolicitation
+	shapeIPv6MetadataReply
 )
 
 // The wide shapes are in feature_ipv6.go. Those from wideShapeLimit on are in unpacked_flags.go.

@@ -2,6 +2,7 @@ package intent
 
 import (
 	"cmp"
+	"slices"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -38,6 +39,14 @@ func (b Bandwidth) GetBurstKbit(kbps uint32) uint32 {
 // GetMetadataIdentity must be called only for a port with a MetadataIP.
 func (p *Port) GetMetadataIdentity() entry.MetadataIdentity {
 	return entry.MetadataIdentity{InstanceID: cmp.Or(p.InstanceID, p.ID), Tenant: p.TenantName}
+}
+
+// ListMetadataSources returns the entry.MetadataSource.IP of each of the port's entries.
+func (p *Port) ListMetadataSources() []entry.IP {
+	if p.IPv6 == nil {
+		return p.IPs
+	}
+	return append(slices.Clip(p.IPs), 0)
 }
 
 func (s *PortSettings) hasSettings() bool { return *s != PortSettings{} }
@@ -101,7 +110,7 @@ func (p *Port) countSettingEntries() int {
 		count++
 	}
 	if p.MetadataIP != 0 {
-		count += 2 + len(p.IPs)
+		count += 2 + len(p.ListMetadataSources())
 	}
 	return count
 }

@@ -21,7 +21,7 @@ func (c *derivation) addSettingEntries(local entry.PartitionID, port *intent.Por
 	}
 	identity, owner := port.GetMetadataIdentity(), c.computeOwner(port)
 	c.addEntry(local, entry.PortMetadata{Slot: slot, ServiceIP: port.MetadataIP, MAC: port.GetInterfaceMAC()}.Encode())
-	for index, ip := range port.IPs {
+	for index, ip := range port.ListMetadataSources() {
 		c.addEntry(local, entry.MetadataSource{IP: ip, ServiceIP: port.MetadataIP, ProxiedIP: entry.ComputeProxiedIP(slot, owner, identity, index)}.Encode())
 	}
 	for _, part := range identity.Encode(slot) {

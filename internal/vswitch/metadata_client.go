@@ -4,7 +4,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// MetadataClient is what the metadata proxy says of the guest that sends from IP.
+// MetadataClient is what the metadata proxy says of the guest that sends from IP, or if that is 0 from a link-local IPv6 address.
 type MetadataClient struct {
 	entry.MetadataIdentity
 	IP entry.IP

@@ -26,4 +26,7 @@ func emitSettingEntries(port *intent.Port, emit func(entry.Entry)) {
 	for index, ip := range port.IPs {
 		emit(entry.MetadataSource{IP: ip, ServiceIP: port.MetadataIP, ProxiedIP: entry.ComputeProxiedIP(port.Slot, owner, identity, index)}.Encode())
 	}
+	if port.IPv6 != nil {
+		emit(entry.MetadataSource{ServiceIP: port.MetadataIP, ProxiedIP: entry.ComputeProxiedIP(port.Slot, owner, identity, len(port.IPs))}.Encode())
+	}
 }

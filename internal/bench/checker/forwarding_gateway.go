@@ -78,15 +78,10 @@ func (t *tracer) assignHolder(router uint32, holder string, hypervisors []string
 
 // setAddresses returns tuple for the family of the addresses.
 func setAddresses(tuple trace.Tuple, source, destination netip.Addr) trace.Tuple {
-	if source.Is4() {
-		tuple.SourceIP, tuple.DestinationIP = entry.NewIP(source), entry.NewIP(destination)
-		return tuple
-	}
-	if tuple.Protocol == flow.ProtocolICMP {
+	if source.Is6() && tuple.Protocol == flow.ProtocolICMP {
 		tuple.Protocol = flow.ProtocolICMPv6
 	}
-	tuple.SourceIPv6, tuple.DestinationIPv6 = entry.NewIPv6(source), entry.NewIPv6(destination)
-	return tuple
+	return tuple.WithAddresses(source, destination)
 }
 
 // findOutboundSource returns the source with which packet, for which the router has no route, leaves its gateway. It is invalid for a drop.

@@ -23,6 +23,7 @@ func (t *tracer) traceIPv6(hypervisor, peerHypervisor string) {
 			target = selectElement(t.random, peers)
 		}
 		if len(sender.Ips) > 0 {
+			t.traceMetadata(sender)
 			t.traceGateway(r, sender, outsideIPv6)
 		}
 		if len(sender.Ips) > 0 && len(target.Ips) > 0 && sender != target {

@@ -9,12 +9,15 @@ import (
 )
 
 // traceMetadata checks that exactly the enabled ports of a network with metadata reach the proxy, and that its reply returns to the sender.
+// The first IP of sender selects the family.
 func (t *tracer) traceMetadata(sender *holdfastv1.Port) {
 	network := t.expected.networks[sender.Network]
-	request := trace.NewIPPacket(parseMAC(sender.Mac), t.expected.findGatewayMAC(sender.Network), trace.Tuple{
-		Protocol: flow.ProtocolTCP, SourcePort: 40000, DestinationPort: 80,
-		SourceIP: parseIP(sender.Ips[0]), DestinationIP: parseIP(cmp.Or(network.GetMetadataAddress(), "169.254.169.254")),
-	})
+	source, service := parseAddress(sender.Ips[0]), parseAddress(cmp.Or(network.GetMetadataAddress(), "169.254.169.254"))
+	if source.Is6() {
+		source, service = parseAddress("fe80::1234:5678:9abc:def0"), parseAddress("fe80::"+service.String())
+	}
+	request := trace.NewIPPacket(parseMAC(sender.Mac), t.expected.findGatewayMAC(sender.Network),
+		trace.Tuple{Protocol: flow.ProtocolTCP, SourcePort: 40000, DestinationPort: 80}.WithAddresses(source, service))
 	result, _ := t.sendPacket(sender, request)
 	if isExpected := network.GetMetadata() && !sender.Disabled; isExpected != (result.Verdict == trace.Proxied) {
 		t.violations.addf(KindWrongForwarding, "%v from port %q was %v, expected that it reaches the metadata proxy: %t", request, sender.Id, result, isExpected)

@@ -14,6 +14,9 @@ func resolveIPv6FirstHop(snapshot *intent.Snapshot, source *intent.Port, sourceI
 	if source.IPv6 == nil {
 		return 0, fmt.Sprintf("Port %s has no IPv6 address, so it neither sends nor receives IPv6.", source.ID)
 	}
+	if source.MetadataIP != 0 && destination == entry.GetMetadataIPv6(source.MetadataIP) {
+		return entry.MetadataServiceMAC, ""
+	}
 	network := snapshot.FindNetwork(source.Network)
 	nextHop := chooseIPv6NextHop(snapshot, network, sourceIP, destination)
 	if nextHop.IsZero() && network.Provider != nil {

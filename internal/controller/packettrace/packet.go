@@ -58,6 +58,9 @@ func buildPacket(snapshot *intent.Snapshot, source *intent.Port, request *holdfa
 		return packet, err
 	}
 	sourceMAC := source.GetInterfaceMAC()
+	if isIPv6 && destinationIP.IsLinkLocalUnicast() && request.SourceIp == "" { // As a guest selects it (RFC 6724, section 5).
+		sourceIP = sourceMAC.ComputeLinkLocal().Addr()
+	}
 	if request.SourceMac != "" {
 		parsed, err := net.ParseMAC(request.SourceMac)
 		if err != nil || len(parsed) != 6 {

@@ -295,7 +295,7 @@ func (h *hop) explainDrop(result trace.Result) string {
 	reason := result.Table.DropReason()
 	for _, step := range result.Steps[max(0, len(result.Steps)-1):] {
 		for _, cause := range h.explainer.ExplainStep(step) {
-			if cause.Record.Kind() == entry.KindPortDisabled || cause.Record.Kind() == entry.KindPortMetadata {
+			if cause.Record.Kind() == entry.KindPortDisabled || cause.Record.Kind() == entry.KindPortMetadata || cause.Record.Kind() == entry.KindMetadataSource {
 				reason = cause.Description
 			}
 		}

@@ -80,8 +80,18 @@ func newMetadataNetwork(id, tenant string, dhcp *holdfastv1.DHCP) *holdfastv1.Ne
 // sendMetadataRequest connects from source, whose zero value leaves the address to the kernel.
 func (m *machine) sendMetadataRequest(source netip.AddrPort, path string, timeout time.Duration) (connection net.Conn, err error) {
 	dialer := net.Dialer{Timeout: timeout, LocalAddr: net.TCPAddrFromAddrPort(source)}
+	service := metadataAddress
+	if m.ip.Is6() {
+		// Package net caches the names of interfaces across namespaces.
+		index, err := m.Run("ip -oneline link show eth0")
+		if err != nil {
+			return nil, err
+		}
+		index, _, _ = strings.Cut(index, ":")
+		service = netip.MustParseAddr("fe80::" + metadataAddress.String()).WithZone(index)
+	}
 	if err := m.Enter(func() error {
-		connection, err = dialer.Dial("tcp4", netip.AddrPortFrom(metadataAddress, 80).String())
+		connection, err = dialer.Dial(selectFamily("tcp", service), netip.AddrPortFrom(service, 80).String())
 		return err
 	}); err != nil {
 		return nil, err
@@ -185,6 +195,25 @@ func testMetadata(t *testing.T) {
 		require.Equal(t, second.port.Id+" of blue at 10.0.1.11", body)
 		_, err = second.sendMetadataRequest(netip.MustParseAddrPort("10.0.1.12:0"), "/", silenceDuration)
 		require.ErrorContains(t, err, "timeout")
+	})
+
+	t.Run("guests without IPv4 and with equal link-local addresses", func(t *testing.T) {
+		for _, tenant := range []string{"green", "yellow"} {
+			network := newMetadataNetwork(tenant, tenant, nil)
+			network.Cidrs = []string{"2001:db8:1::/64"}
+			s.applyIntent(t, intenttest.Put(network))
+			guest := s.createMachine(t, 0, tenant, "10.0.1.10").configureIPv6(t)
+			guest.port.Ips = guest.port.Ips[1:]
+			s.plugMachine(t, guest, 0)
+			guest.waitForLinkLocal(t)
+			guest.requireMetadata(t, "/", fmt.Sprintf("%s of %s at %s", guest.port.Id, tenant, getLinkLocal(guest.port.Mac)))
+			guest.MustRun(t, "ip -6 address flush dev eth0 scope link")
+			guest.MustRun(t, "ip address add fe80::1234/64 dev eth0 nodad")
+			guest.MustRun(t, "ip neighbor flush dev eth0")
+			guest.requireMetadata(t, "/", fmt.Sprintf("%s of %s at fe80::1234", guest.port.Id, tenant))
+			guest.requireMetadata(t, "/user_data", largeUserData)
+		}
+		s.requireCommand(t, 0, "2 of 2 switches match", "verify")
 	})
 
 	t.Run("the network turns it off and on", func(t *testing.T) {

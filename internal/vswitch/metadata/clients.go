@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -56,6 +57,8 @@ type connection struct {
 	table   *clientTable
 	limits  *portLimits
 	address entry.IP
+	// linkLocal is the guest's own address in a connection over IPv6.
+	linkLocal netip.Addr
 	// client is set, under the table's mutex, before identified is closed.
 	client     vswitch.MetadataClient
 	identified chan struct{}
@@ -99,9 +102,18 @@ func (t *clientTable) identifyConnection(c *connection) {
 	}
 }
 
+// decodeProxiedAddress returns an entry.MetadataSource.ProxiedIP, and for IPv6 the address that the switch has translated.
+func decodeProxiedAddress(remote netip.Addr) (proxiedIP entry.IP, linkLocal netip.Addr) {
+	if remote.Is4() {
+		return entry.NewIP(remote), netip.Addr{}
+	}
+	proxied := entry.NewIPv6(remote)
+	return entry.IP(proxied.High), entry.IPv6{High: entry.LinkLocalRange.IP.High, Low: proxied.Low}.Addr()
+}
+
 // addConnection returns nil if the port is at its limit.
 func (t *clientTable) addConnection(accepted *net.TCPConn) *connection {
-	address := entry.NewIP(accepted.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+	address, linkLocal := decodeProxiedAddress(accepted.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
 	slot := entry.GetProxiedSlot(address)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -114,7 +126,7 @@ func (t *clientTable) addConnection(accepted *net.TCPConn) *connection {
 	if len(t.ports[slot].connections) >= maxConnectionCount || t.isClosed {
 		return nil
 	}
-	added := &connection{TCPConn: accepted, table: t, limits: t.ports[slot], address: address, identified: make(chan struct{})}
+	added := &connection{TCPConn: accepted, table: t, limits: t.ports[slot], address: address, linkLocal: linkLocal, identified: make(chan struct{})}
 	added.limits.connections[added] = true
 	t.identifyConnection(added)
 	return added

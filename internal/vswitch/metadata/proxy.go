@@ -4,6 +4,7 @@ package metadata
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"path"
 	"strconv"
@@ -23,6 +25,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -112,8 +115,8 @@ func (p *Proxy) handleRequest(writer http.ResponseWriter, request *http.Request)
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	response, content, err := p.callUpstream(p.newUpstreamRequest(ctx, request, body, client)) //nolint:bodyclose // callUpstream closes it.
-	release()                                                                                  // A guest that reads slowly holds nothing of the upstream.
+	response, content, err := p.callUpstream(p.newUpstreamRequest(ctx, request, body, client.MetadataIdentity, cmp.Or(source.linkLocal, client.IP.Addr()))) //nolint:bodyclose // callUpstream closes it.
+	release()                                                                                                                                               // A guest that reads slowly holds nothing of the upstream.
 	if err != nil {
 		p.warnings.Do(func() {
 			p.logger.Warn("the metadata API does not answer", "url", p.config.URL.Redacted(), "error", err)
@@ -140,7 +143,7 @@ func copyHeaders(destination, source http.Header, names []string) {
 	}
 }
 
-func (p *Proxy) newUpstreamRequest(ctx context.Context, request *http.Request, body []byte, client vswitch.MetadataClient) *http.Request {
+func (p *Proxy) newUpstreamRequest(ctx context.Context, request *http.Request, body []byte, client entry.MetadataIdentity, guestIP netip.Addr) *http.Request {
 	// The path stays below that of the upstream's URL.
 	target, requested := *p.config.URL, path.Clean("/"+request.URL.Path)
 	if requested != "/" && strings.HasSuffix(request.URL.Path, "/") {
@@ -154,7 +157,7 @@ func (p *Proxy) newUpstreamRequest(ctx context.Context, request *http.Request, b
 		upstream.Body, upstream.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	}
 	copyHeaders(upstream.Header, request.Header, requestHeaders)
-	upstream.Header.Set("X-Forwarded-For", client.IP.String())
+	upstream.Header.Set("X-Forwarded-For", guestIP.String())
 	upstream.Header.Set("X-Instance-ID", client.InstanceID)
 	upstream.Header.Set("X-Instance-ID-Signature", hex.EncodeToString(signature.Sum(nil)))
 	upstream.Header.Set("X-Tenant-ID", client.Tenant)

@@ -11,7 +11,7 @@ import (
 )
 
 // This file has the part of neighbor discovery (RFC 4861, section 7) that the guests cannot do among themselves: it answers for
-// the router and for a gateway, and tells the guests and a physical network when an address has moved.
+// the router, a gateway and the metadata service, and tells the guests and a physical network when an address has moved.
 
 // answerSolicitation handles flow.RequestIPv6Solicitation.
 func (r *Responder) answerSolicitation(packet *Packet) error {
@@ -28,6 +28,9 @@ func (r *Responder) answerSolicitation(packet *Packet) error {
 		return r.passToCandidates(local, packet, message)
 	} else if port == nil || !port.hasIPv6() {
 		return nil
+	}
+	if port.metadataIP != 0 && message.target.ip == entry.GetMetadataIPv6(port.metadataIP) && !message.source.ip.IsZero() {
+		return r.advertiseNeighbor(port.slot, message.source, endpoint{message.target.ip, entry.MetadataServiceMAC}, 0)
 	}
 	if message.target.ip == flow.AgentIPv6 {
 		return r.resolveGateway(local, port, message.source)
