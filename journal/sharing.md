@@ -26,6 +26,8 @@ A flow for each neighbor would add one for each port of the cloud, and a flow fo
 
 The usage of a tenant bounds what its transaction can do to the views, and the tenants of a speculation bound what it reads. Neither holds for a tenant that shares a group or a routing domain, which its usage now counts. Each transaction of such a tenant is measured exactly, by scanning the ports of the networks and groups that it changes, and a large one executes in the apply loop. Other tenants pay nothing.
 
+A shared group at first had no bound at all, because each member counted only for its own tenant. Its members now count for its owner too, as the ports of a shared network do, so a reference to it stores that tenant. One quota for all shared groups of the cluster would bound a view more tightly, but any tenant could then exhaust it for all others. A router across tenants is bounded by the sum of their quotas, and each has agreed to it.
+
 ## An overlapping CIDR without an interface
 
 Leaving such a CIDR out of the routes is not enough: its ports could still send to the router from addresses that belong to the other network, and the lookup of owners would find that network's ports for them. It therefore has five flows, which confine its addresses to it and look their owners up in its own network. Letting it reach the network's other CIDRs too would need the lookup to know whether a packet was routed, but the destination MAC is overwritten by then. That would cost a flag and a lookup for every packet. A CIDR that overlaps none stays connected, as in earlier releases.

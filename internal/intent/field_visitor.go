@@ -80,6 +80,11 @@ func (v fieldVisitor) visitPrefix(prefix *entry.Prefix) {
 func (v fieldVisitor) visitGroup(group *GroupReference) {
 	visitVarint(v, &group.Number)
 	visitVarint(v, &group.Index)
+	if group.IsShared() {
+		visitVarint(v, &group.SharingTenant)
+	} else if v.isDecoding() {
+		group.SharingTenant = 0
+	}
 }
 
 // hasExtension reports whether the stored form continues with extension, which the caller then visits last.

@@ -251,8 +251,11 @@ func scanPortTargets(resource Resource, yield func(Kind, uint32) bool) {
 
 // countEntries does not depend on the binding, so a quota never prevents a migration.
 func (p *Port) countEntries() int {
-	return 1 + p.countNeighbors() + p.countSettingEntries() + p.countPairEntries() + len(p.Groups)*(1+2*max(1, p.countMembers()))
+	return 1 + p.countNeighbors() + p.countSettingEntries() + p.countPairEntries() + len(p.Groups)*(1+p.countMemberEntries())
 }
+
+// countMemberEntries returns what the port adds to each of its groups.
+func (p *Port) countMemberEntries() int { return 2 * max(1, p.countMembers()) }
 
 func (p *Port) changesDependencies(other Resource) bool {
 	port, isPut := other.(*Port)

@@ -38,13 +38,19 @@ type SecurityGroup struct {
 type GroupReference struct {
 	Number uint32
 	Index  uint16
+	// SharingTenant is the Tenant of a shared group, and otherwise 0.
+	SharingTenant uint32
 }
 
 func (r *reference) getGroup() GroupReference {
-	if group, found := r.target.(*SecurityGroup); found {
-		return GroupReference{group.Number, group.Index}
+	switch group, found := r.target.(*SecurityGroup); {
+	case !found:
+		return GroupReference{}
+	case entry.IsSharedIndex(group.Index):
+		return GroupReference{group.Number, group.Index, group.Tenant}
+	default:
+		return GroupReference{Number: group.Number, Index: group.Index}
 	}
-	return GroupReference{}
 }
 
 // GetKind returns KindSecurityGroup.

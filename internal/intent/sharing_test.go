@@ -1,6 +1,7 @@
 package intent_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,22 @@ func TestSharedGroupCannotBecomePrivateWhileOthersUseIt(t *testing.T) {
 		require.True(t, shared.EqualVT(stored.GetSecurityGroup()), "%v", stored)
 		require.ErrorContains(t, putResources(state, private), expected)
 	}
+}
+
+func TestQuotaOfItsOwnerBoundsASharedGroup(t *testing.T) {
+	state := newServiceState(t, intent.FeatureVersion5)
+	newMember := func(index int) *holdfastv1.Port {
+		return &holdfastv1.Port{Id: fmt.Sprint("member-", index), Network: "net", Tenant: fmt.Sprint("tenant-", index), Mac: fmt.Sprint("02:00:00:00:07:1", index), SecurityGroups: []string{"common"}}
+	}
+	group := &holdfastv1.SecurityGroup{Id: "common", Tenant: "operator", Shared: true}
+	require.NoError(t, putResources(state, newTrustingNetwork(), group, newMember(0), newMember(1)))
+	require.Equal(t, 6, restoreCopy(t, state).Peek().GetUsage("operator").Entries)
+	setQuota(t, state, "operator", intent.QuotaEntries, 6)
+	require.ErrorContains(t, putResources(state, newMember(2)), `tenant "operator": would have 8 entries, which exceeds its quota of 6`)
+	group.Tenant = "successor"
+	require.NoError(t, putResources(state, group))
+	require.Zero(t, state.Peek().GetUsage("operator"))
+	require.Equal(t, 6, state.Peek().GetUsage("successor").Entries)
 }
 
 func TestSharingNeedsFeatureVersion5(t *testing.T) {

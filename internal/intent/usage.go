@@ -46,6 +46,26 @@ func getUsage(resource Resource) Usage {
 	return usage
 }
 
+// scanHostUsage iterates over what form adds to the usage of the other tenants whose networks or groups it is in.
+func scanHostUsage(form Resource) iter.Seq2[uint32, Usage] {
+	return func(yield func(uint32, Usage) bool) {
+		for host := range scanAttachedTenants(form) {
+			if !yield(host, Usage{Shares: 1}) {
+				return
+			}
+		}
+		port, isPort := form.(*Port)
+		if !isPort || port.IsForeign() && !yield(port.NetworkTenant, port.getHostUsage()) {
+			return
+		}
+		for _, group := range port.Groups {
+			if group.IsShared() && group.SharingTenant != port.Tenant && !yield(group.SharingTenant, Usage{Entries: port.countMemberEntries()}) {
+				return
+			}
+		}
+	}
+}
+
 // add returns u + factor * other.
 func (u Usage) add(other Usage, factor int) Usage {
 	return Usage{
@@ -110,11 +130,8 @@ func (s *Snapshot) rebuildUsage() {
 					decodeInto(resource, "", stored)
 					tenant := resource.GetMetadata().Tenant
 					usages[tenant] = usages[tenant].add(getUsage(resource), 1)
-					if host := getHostTenant(resource); host != 0 {
-						usages[host] = usages[host].add(resource.(*Port).getHostUsage(), 1)
-					}
-					for host := range scanAttachedTenants(resource) {
-						usages[host] = usages[host].add(Usage{Shares: 1}, 1)
+					for host, usage := range scanHostUsage(resource) {
+						usages[host] = usages[host].add(usage, 1)
 					}
 				}
 				mutex.Lock()
@@ -172,11 +189,8 @@ func (t *transaction) addTenantChange(form Resource, factor int, changesDependen
 		return
 	}
 	t.addUsageChange(form.GetMetadata().Tenant, form, getUsage(form), factor, changesDependencies)
-	if host := getHostTenant(form); host != 0 {
-		t.addUsageChange(host, form, form.(*Port).getHostUsage(), factor, changesDependencies)
-	}
-	for host := range scanAttachedTenants(form) {
-		t.addUsageChange(host, form, Usage{Shares: 1}, factor, changesDependencies)
+	for host, usage := range scanHostUsage(form) {
+		t.addUsageChange(host, form, usage, factor, changesDependencies)
 	}
 }
 
