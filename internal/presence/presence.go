@@ -5,7 +5,9 @@
 package presence
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -84,7 +86,14 @@ func CheckMessage(message protoreflect.Message, fields *Fields, allowsZeroValues
 		if written.getState("dhcp").isBlank() {
 			return &Error{"dhcp", "is blank: write {} to enable DHCP with its defaults, or omit it to disable DHCP in this subnet"}
 		}
+	case *holdfastv1.Router:
+		return written.rejectBlank("have no gateway", "gateway")
+	case *holdfastv1.Bandwidth:
+		return written.rejectBlank("set no limit in that direction", "egress_kbps", "ingress_kbps")
 	case *holdfastv1.Port:
+		if err := cmp.Or(written.rejectBlank("enable the port", "disabled"), written.rejectBlank("set no limit", "bandwidth")); err != nil {
+			return err
+		}
 		// The network's tenant may disable port security in a shared network, and other tenants may not.
 		return written.rejectBlankSelection(allowsZeroValues, "use the network's tenant", "tenant")
 	case *holdfastv1.FloatingIP:
@@ -144,12 +153,13 @@ func checkFilters(labels map[string]string, written writtenMessage, allowsZeroVa
 
 func checkRule(rule *holdfastv1.SecurityRule, written writtenMessage, allowsZeroValues bool) *Error {
 	// ICMP has no ports, so blank ones admit nothing more.
-	if !strings.EqualFold(rule.Protocol, "icmp") {
+	isICMP := slices.Contains([]string{"icmp", "1", "icmpv6", "58"}, strings.ToLower(rule.Protocol))
+	if !isICMP {
 		if err := written.rejectBlank("admit all ports", "port_min", "port_max"); err != nil {
 			return err
 		}
 	}
-	if strings.EqualFold(rule.Protocol, "icmp") || rule.Protocol == "1" {
+	if isICMP {
 		if err := written.rejectBlank("admit all ICMP messages", "icmp_type", "icmp_code"); err != nil {
 			return err
 		}
@@ -157,7 +167,7 @@ func checkRule(rule *holdfastv1.SecurityRule, written writtenMessage, allowsZero
 	if rule.PortMax != 0 && written.getState("port_min") == Absent {
 		return &Error{"port_min", fmt.Sprintf("is required with port_max: %[1]d admits one port, and 0 admits ports 0 to %[1]d", rule.PortMax)}
 	}
-	if err := written.rejectBlank("admit any protocol", "protocol"); err != nil {
+	if err := cmp.Or(written.rejectBlank("admit any protocol", "protocol"), written.rejectBlank("admit IPv4", "ip_version")); err != nil {
 		return err
 	}
 	return written.rejectBlankSelection(allowsZeroValues, "admit any address", "remote_cidr", "remote_group")
