@@ -10,9 +10,11 @@
 
 **Tests.** `TestFloatingIPDisplacesTheHolderOfAVirtualIP`, `TestRemovedPairIsNotAnsweredInAProviderNetwork` and `TestVirtualIPPassesToAPhysicalMachine` each failed without the fixes.
 
-**The takeover was incomplete.** Another tester, a model, showed that a hypervisor that had missed the announcement kept the former holder, and that one without a learned flow could not resolve the address at all. The agent asked the physical network only from a floating IP. That is still open: `TestVirtualIPWithoutAHolderIsSoughtOnThePhysicalNetwork` is expected to fail.
+**The takeover was incomplete.** Another tester, a model, showed that a hypervisor that had missed the announcement kept the former holder, and that one without a learned flow could not resolve the address at all. The agent asked the physical network only from a floating IP.
 
-**A fix that was undone.** The agent asked from the nearest local port's IP and MAC, which passed both cases. A third tester, a model, showed two regressions. One tenant's packets made a cut-off hypervisor send from the MAC of another tenant's moved guest, which then answered 0 of 40 pings. And a gateway's proxy ARP displaced a live holder for 28 s. A next attempt should ask only from the port whose packet waits, and only after the candidates were silent.
+**A fix that was undone.** The agent asked from the nearest local port's IP and MAC, which passed both cases. A third tester, a model, showed two regressions. One tenant's packets made a cut-off hypervisor send from the MAC of another tenant's moved guest, which then answered 0 of 40 pings. And a gateway's proxy ARP displaced a live holder for 28 s.
+
+**The fix.** The agent now asks only after the candidates were silent, and as a gateway's candidate does: from a MAC of its hypervisor, and without a sender IP, for which Linux does no proxy ARP. `TestUnannouncedPhysicalHolderOfAVirtualIPIsFound` has real packets.
 
 **A regression.** That tester also showed that the learned flow of a deleted floating IP hid a virtual IP with its address for up to 30 s. The next tick now deletes it. `TestDeletedFloatingIPReleasesItsAddress` failed without that.
 

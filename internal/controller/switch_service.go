@@ -64,8 +64,13 @@ func (s switchService) Trace(ctx context.Context, call *connect.Request[holdfast
 	}
 	if response.Verdict != "dropped" && response.Verdict != "unknown" {
 		sources, destinations := listTraceEndpoints(snapshot, call.Msg.SourcePort), listTraceEndpoints(snapshot, cmp.Or(response.DeliveredPort, call.Msg.SourcePort))
+		candidates := listGatewayEndpoints(snapshot, result.Gateway)
 		apiserver.ReleaseEarly(ctx)
-		s.correctTraceVerdict(ctx, result, sources, destinations)
+		if len(candidates) > 0 {
+			s.correctGatewayVerdict(ctx, result, sources, candidates, destinations)
+		} else {
+			s.correctTraceVerdict(ctx, result, sources, destinations)
+		}
 	} else if response.Verdict == "dropped" {
 		hypervisors := listTraceHypervisors(snapshot, call.Msg.SourcePort, response)
 		apiserver.ReleaseEarly(ctx)

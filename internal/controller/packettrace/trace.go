@@ -30,6 +30,8 @@ type Result struct {
 	*holdfastv1.TraceResponse
 	// ProviderNetwork is the number of the network in which the packet leaves for a physical network, or 0.
 	ProviderNetwork uint32
+	// Gateway is nil unless the packet leaves through that of its source's router.
+	Gateway *intent.Gateway
 }
 
 // TracePacket follows the first packet of the connection that request
@@ -88,6 +90,9 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 	}
 	for position, result := range path {
 		response.Hops = append(response.Hops, hops[position].explainResult(result))
+		if slices.ContainsFunc(result.Steps, func(step trace.Step) bool { return step.Table == flow.TableGatewayOutbound }) {
+			response.Gateway = findGateway(snapshot, source.Network).Gateway
+		}
 	}
 	last, lastHop := path.GetLast(), hops[len(path)-1]
 	switch last.Verdict {
@@ -102,7 +107,7 @@ func TracePacket(snapshot *intent.Snapshot, request *holdfastv1.TraceRequest, co
 			response.ProviderNetwork = lastHop.nextHopNetwork
 			sourceIP, _ := last.Packet.GetAddresses()
 			origin := fmt.Sprint("floating IP ", sourceIP)
-			if slices.ContainsFunc(last.Steps, func(step trace.Step) bool { return step.Table == flow.TableGatewayOutbound }) {
+			if response.Gateway != nil {
 				origin = describeGateway(findGateway(snapshot, source.Network), sourceIP)
 			}
 			response.Verdict, response.Reason = "external", fmt.Sprintf("The packet leaves %s for the physical network, from %s.", lastHop.hypervisor.ID, origin)

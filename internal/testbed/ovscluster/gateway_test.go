@@ -301,6 +301,22 @@ func testGatewayFailsOverWithoutControllers(t *testing.T) {
 		state := s.getSwitch(t, 2)
 		return state.Adds + state.Modifies + state.Deletes
 	}
+	// hv-2 has no bridge mapping.
+	for _, test := range []struct {
+		hypervisors []string
+		exitCode    int
+		text        string
+	}{
+		{[]string{"hv-2"}, exitCheckFailed, "no hypervisor is known to be able to hold the gateway: on hv-2 the physical_network"},
+		{[]string{"hv-2", "hv-1"}, 0, "hv-1 is the first hypervisor that is known to be able to hold the gateway"},
+		{[]string{"hv-0", "hv-1", "hv-2"}, 0, "leaves hv-0 for the physical network"},
+	} {
+		s.router.Gateway.Hypervisors = test.hypervisors
+		s.applyIntent(t, intenttest.Put(s.router))
+		s.waitForCommand(t, test.exitCode, test.text, "trace %s %s", guest.port.Id, remoteAddress)
+	}
+	s.moveGateway(t, 0, 1)
+	guest.waitForPing(t, s.remote)
 	writeCount := countWrites()
 	for _, controller := range s.Controllers {
 		controller.Kill()

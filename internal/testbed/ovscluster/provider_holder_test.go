@@ -75,6 +75,17 @@ func TestVirtualIPPassesToAPhysicalMachine(t *testing.T) {
 	ovstest.WaitUntil(t, "the address returns", func() bool { return strings.Contains(s.outside.listARPAnswers(providerVirtualIP), holder.port.Mac) })
 }
 
+func TestUnannouncedPhysicalHolderOfAVirtualIPIsFound(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newProviderSite(t)
+	candidate, other := s.addMachine(t, 0, "public", "198.51.100.20", "red-open"), s.addMachine(t, 1, "public", "198.51.100.21", "red-open")
+	s.addPair(t, candidate, providerVirtualIP.String()+"/32", "")
+	s.outside.MustRun(t, "ip address add %s/24 dev eth0", providerVirtualIP)
+	for _, client := range []*machine{candidate, other} {
+		client.waitForPing(t, s.outside.at(providerVirtualIP.String()))
+	}
+}
+
 func TestOwnIPAtAnotherMACFollowsAMoveWithoutATarget(t *testing.T) {
 	clustertest.RunInParallel(t)
 	const otherMAC = "02:aa:00:00:00:01"

@@ -197,7 +197,7 @@ func (r *Responder) getQuery(key flow.LearnedKey) *query {
 	return r.queries[key]
 }
 
-// askForHolder sends ARP requests to the candidates, and to destination on the physical network if a floating IP needs the answer.
+// askForHolder sends ARP requests to the candidates, and to destination on the physical network if the answer may come from there.
 func (r *Responder) askForHolder(local *localView, network *networkView, key flow.LearnedKey, destination entry.MAC) error {
 	err := errors.Join(r.probeLocalCandidates(local, network, key), r.sendToHosts(local, key.Network, network.listHostsThatMayHold(key), encodeAgentProbe(key)))
 	if key.IsIPv6() {
@@ -211,7 +211,7 @@ func (r *Responder) askForHolder(local *localView, network *networkView, key flo
 		}
 	}
 	if sender.IP == 0 || !isUnicast(key.IP) {
-		return errors.Join(err, r.askWithoutAddress(local, key, destination))
+		return errors.Join(err, r.askWithoutAddress(local, network, key, destination))
 	}
 	err = errors.Join(err, r.sendToProvider(key.Network, encodeDirectedARPRequest(getFloatingNeighbor(sender), Neighbor{IP: key.IP}, destination)))
 	if routes := r.readGuestRoutes(key.Network); routes.isNextHop(key.IP) && routes.findCIDR(key.IP) != routes.findCIDR(sender.IP) {

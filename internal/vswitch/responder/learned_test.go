@@ -8,7 +8,6 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func (f *fixture) runTicks(t *testing.T, count int) {
@@ -204,15 +203,16 @@ func TestDeletedFloatingIPReleasesItsAddress(t *testing.T) {
 }
 
 func TestVirtualIPWithoutAHolderIsSoughtOnThePhysicalNetwork(t *testing.T) {
-	knownbug.ExpectFailure(t, "no request for the physical network", func(t *testing.T) {
-		f := newFixture()
-		f.deleteRecords(entry.KindHost)
-		f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasVersion4Flows: true}.Encode())
-		f.addRecord(entry.PartitionServices, entry.Provider{}.Encode())
-		f.exchange(t, flow.RequestResolve, []byte("waiting packet"))
-		f.runTicks(t, maxQueryAge)
-		require.Contains(t, f.frames, encodeARPRequest(Neighbor{1, localIP, localMAC}, virtualIP), "no request for the physical network")
-	})
+	f := newFixture()
+	f.deleteRecords(entry.KindHost)
+	f.addRecord(entry.PartitionLocalPorts, entry.Host{HasServices: true, HasVersion4Flows: true}.Encode())
+	f.addRecord(entry.PartitionServices, entry.Provider{}.Encode())
+	// It names no port, whose guest may have moved, and no sender IP, for which a router's proxy ARP would answer.
+	request := encodeDirectedARPRequest(Neighbor{MAC: flow.GetGatewayHostMAC(0)}, Neighbor{IP: virtualIP}, broadcastMAC)
+	f.exchange(t, flow.RequestResolve, []byte("waiting packet"))
+	require.NotContains(t, f.frames, request, "the candidates come first")
+	f.runTicks(t, maxQueryAge)
+	require.Contains(t, f.frames, request)
 }
 
 func TestOwnIPWaitsForNoIPThatLacksAPair(t *testing.T) {
