@@ -90,7 +90,7 @@ func (g *generator) generateWorkload(options Options) *Workload {
 		result.Initial = append(result.Initial, newHypervisorPut(index))
 	}
 	if options.Services {
-		result.Initial = append(result.Initial, newProviderPut())
+		result.Initial = append(result.Initial, newProviderPut(options.Profile.IsRegion()))
 	}
 	for index := range g.tenants {
 		g.tenants[index].hasServices = options.Services && index%serviceTenantInterval == serviceTenantInterval-1

@@ -101,6 +101,9 @@ func (g *generator) addGateway(owner *tenant) {
 		owner.gateway.Hypervisors = append(owner.gateway.Hypervisors, FormatHypervisor(g.gatewayCount%(g.hypervisorCount-ZoneCount+1)+offset))
 	}
 	g.gatewayCount++
+	if owner.gatewayNumber = g.gatewayCount; owner.isDualStack {
+		owner.gateway.Ips = append(owner.gateway.Ips, entry.IPv6{High: providerIPv6, Low: 1<<32 | uint64(g.gatewayCount)}.String())
+	}
 }
 
 func (g *generator) listHypervisorsWithoutPorts(owner *tenant) []int32 {

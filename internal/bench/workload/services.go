@@ -25,11 +25,15 @@ func (t *tenant) listPairs(index int) []*holdfastv1.AddressPair {
 	return []*holdfastv1.AddressPair{{Cidr: formatAddress(0, 2) + "/32"}}
 }
 
-func newProviderPut() *holdfastv1.Operation {
-	return newPut(&holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: &holdfastv1.Network{
+func newProviderPut(hasIPv6 bool) *holdfastv1.Operation {
+	network := &holdfastv1.Network{
 		Id: "public", Tenant: "operator", Shared: true, Cidrs: []string{"198.18.0.0/15"}, Dhcp: &holdfastv1.DHCP{Gateway: "198.18.0.1"},
 		Provider: &holdfastv1.Provider{PhysicalNetwork: "public", Vlan: 100},
-	}}})
+	}
+	if hasIPv6 {
+		addProviderIPv6(network)
+	}
+	return newPut(&holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: network}})
 }
 
 // appendServices adds rules. A tenant with a router also gets a migrating port that no change touches, with a floating IP.

@@ -16,7 +16,8 @@ type tenant struct {
 	hasServices  bool
 	isDualStack  bool
 	// gateway is that of the router, or nil.
-	gateway *holdfastv1.Gateway
+	gateway       *holdfastv1.Gateway
+	gatewayNumber int
 	// ports has one more element than the tenant's nominal size. An index fixes
 	// a port's network and IP and is its ordering key, so changes to different
 	// indexes commute.
@@ -86,9 +87,7 @@ func (t *tenant) getPortID(index int) string {
 // appendInitial appends the operations that create the tenant's resources.
 func (t *tenant) appendInitial(operations []*holdfastv1.Operation) []*holdfastv1.Operation {
 	for network := range t.networkCount {
-		operations = append(operations, newPut(&holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: &holdfastv1.Network{
-			Id: t.formatID("net", network), Tenant: t.id, Cidrs: t.listCIDRs(network), Dhcp: t.newDHCP(network),
-		}}}))
+		operations = append(operations, newPut(&holdfastv1.Resource{Kind: &holdfastv1.Resource_Network{Network: t.newNetwork(network)}}))
 	}
 	if t.networkCount > 1 {
 		operations = append(operations, t.newRouterPut())
@@ -131,6 +130,7 @@ func (t *tenant) newPortPut(index int) *holdfastv1.Operation {
 		SecurityGroups: groups,
 
 		AllowedAddressPairs: t.listPairs(index),
+		Bandwidth:           t.newBandwidth(),
 	}}})
 }
 
