@@ -52,7 +52,9 @@ func (t *tracer) traceGateway(r *reachability, sender *holdfastv1.Port, destinat
 
 // traceGatewayReply checks that the answer to request, which has left holder as sent, reaches sender untranslated.
 func (t *tracer) traceGatewayReply(sender *holdfastv1.Port, request trace.Packet, sent trace.Result, holder string) {
-	result, hypervisor := t.followTunnels(holder, t.getSwitch(holder).Receive(sent.Port, sent.Packet.NewReply()))
+	reply := sent.Packet.NewReply()
+	reply.HasVLAN, reply.VLANID = sent.Packet.HasVLAN, sent.Packet.VLANID
+	result, hypervisor := t.followTunnels(holder, t.getSwitch(holder).Receive(sent.Port, reply))
 	if result.Verdict != trace.Delivered || t.findLocalPort(hypervisor, result.Port) != sender.Id || result.Packet.Tuple != request.NewReply().Tuple {
 		t.violations.addf(KindWrongForwarding, "the reply to %v from port %q became %v on %s (%v)", request, sender.Id, result.Packet, hypervisor, result)
 	}

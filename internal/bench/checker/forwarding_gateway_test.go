@@ -38,7 +38,7 @@ func TestGatewayViolations(t *testing.T) {
 			s.apply(false, slices.Concat(intenttest.PutHypervisors(3), []*holdfastv1.Operation{
 				intenttest.Put(&holdfastv1.Network{Id: "net", Tenant: "acme", Cidrs: []string{"10.0.0.0/24", "2001:db8::/64"}}),
 				intenttest.Put(&holdfastv1.Network{
-					Id: "public", Tenant: "operator", Cidrs: []string{"198.51.100.0/24", "2001:db8:100::/64"}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"},
+					Id: "public", Tenant: "operator", Cidrs: []string{"198.51.100.0/24", "2001:db8:100::/64"}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical", Vlan: 100},
 					Dhcp: &holdfastv1.DHCP{Gateway: "198.51.100.1"}, Subnets: []*holdfastv1.Subnet{{Cidr: "2001:db8:100::/64", Dhcp: &holdfastv1.DHCP{Gateway: "2001:db8:100::1"}}},
 				}),
 				newRouter(&holdfastv1.Gateway{Ips: ips, Hypervisors: hypervisors}),
