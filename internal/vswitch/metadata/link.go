@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -25,12 +26,13 @@ const (
 	nextHopIP = entry.MetadataProxyIP + 1
 )
 
-// Link copies frames between a devicePair and a tap device in a network namespace that has nothing but Listener.
+// Link copies frames between a devicePair and a tap device in a network namespace that has nothing but Listeners.
 // The namespace ends with the process, and the pair does not. A guest then retransmits its SYN to the next agent.
 type Link struct {
 	// Device is the end for the switch.
-	Device    string
-	Listener  *net.TCPListener
+	Device string
+	// Listeners has one for each family that the kernel supports.
+	Listeners []*net.TCPListener
 	pair      *devicePair
 	namespace *netns.Namespace
 	tap       *os.File
@@ -71,10 +73,27 @@ func (l *Link) configureProxyDevice() error {
 	); err != nil {
 		return err
 	}
+	return errors.Join(l.addListener("tcp4", entry.MetadataProxyIP.Addr()), l.configureIPv6(tap))
+}
+
+func (l *Link) configureIPv6(tap *netlink.Tuntap) error {
+	address, nextHop := entry.GetProxiedIPv6(entry.MetadataProxyIP, 1).Addr(), entry.GetProxiedIPv6(entry.MetadataProxyIP, 2).Addr().AsSlice()
+	err := netlink.AddrAdd(tap, &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(64, 128)}, Flags: unix.IFA_F_NODAD})
+	if errors.Is(err, unix.EOPNOTSUPP) || errors.Is(err, unix.EACCES) {
+		return nil // The kernel was booted with ipv6.disable or ipv6.disable_ipv6.
+	}
+	return errors.Join(err,
+		netlink.NeighAdd(&netlink.Neigh{LinkIndex: tap.Index, State: netlink.NUD_PERMANENT, IP: nextHop, HardwareAddr: entry.MetadataServiceMAC.AsSlice()}),
+		netlink.RouteAdd(&netlink.Route{LinkIndex: tap.Index, Gw: nextHop}), l.addListener("tcp6", address))
+}
+
+func (l *Link) addListener(network string, address netip.Addr) error {
 	var config net.ListenConfig
 	config.SetMultipathTCP(false)
-	listener, err := config.Listen(context.Background(), "tcp4", netip.AddrPortFrom(entry.MetadataProxyIP.Addr(), flow.MetadataTCPPort).String())
-	l.Listener, _ = listener.(*net.TCPListener)
+	listener, err := config.Listen(context.Background(), network, netip.AddrPortFrom(address, flow.MetadataTCPPort).String())
+	if err == nil {
+		l.Listeners = append(l.Listeners, listener.(*net.TCPListener))
+	}
 	return err
 }
 
@@ -95,8 +114,8 @@ func (l *Link) IsIntact() bool { return !l.hasFailed.Load() }
 
 // Close leaves Device in place.
 func (l *Link) Close() {
-	if l.Listener != nil {
-		_ = l.Listener.Close() // The proxy may have closed it.
+	for _, listener := range l.Listeners {
+		_ = listener.Close() // The proxy may have closed it.
 	}
 	_, _ = l.tap.Close(), l.namespace.Close()
 	l.pair.close()

@@ -71,7 +71,9 @@ func (s *Switch) maintainMetadataPort(database *database, bridge *bridgeRow, isO
 			return fmt.Errorf("cannot start the metadata proxy: %w", err)
 		}
 		port.link = link
-		go port.proxy.Serve(link.Listener)
+		for _, listener := range link.Listeners {
+			go port.proxy.Serve(listener)
+		}
 	}
 	if port.link != nil {
 		device = port.link.Device
