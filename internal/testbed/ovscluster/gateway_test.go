@@ -288,19 +288,10 @@ func (s *gatewaySite) requireARPAnswer(t *testing.T) {
 	s.outside.MustRun(t, "ping -n -c 1 -w 30 %s", gatewayIP)
 }
 
-func TestGatewayFailsOverWithoutControllers(t *testing.T) {
+func TestTraceNamesAHypervisorThatCannotHoldTheGateway(t *testing.T) {
 	clustertest.RunInParallel(t)
-	testGatewayFailsOverWithoutControllers(t)
-}
-
-func testGatewayFailsOverWithoutControllers(t *testing.T) {
 	s := newGatewaySite(t, 3)
 	guest := s.addMachine(t, 2, "red-1", "10.0.1.10", "red-open")
-	guest.waitForPing(t, s.remote)
-	countWrites := func() uint64 {
-		state := s.getSwitch(t, 2)
-		return state.Adds + state.Modifies + state.Deletes
-	}
 	// hv-2 has no bridge mapping.
 	for _, test := range []struct {
 		hypervisors []string
@@ -315,8 +306,21 @@ func testGatewayFailsOverWithoutControllers(t *testing.T) {
 		s.applyIntent(t, intenttest.Put(s.router))
 		s.waitForCommand(t, test.exitCode, test.text, "trace %s %s", guest.port.Id, remoteAddress)
 	}
-	s.moveGateway(t, 0, 1)
+}
+
+func TestGatewayFailsOverWithoutControllers(t *testing.T) {
+	clustertest.RunInParallel(t)
+	testGatewayFailsOverWithoutControllers(t)
+}
+
+func testGatewayFailsOverWithoutControllers(t *testing.T) {
+	s := newGatewaySite(t, 3)
+	guest := s.addMachine(t, 2, "red-1", "10.0.1.10", "red-open")
 	guest.waitForPing(t, s.remote)
+	countWrites := func() uint64 {
+		state := s.getSwitch(t, 2)
+		return state.Adds + state.Modifies + state.Deletes
+	}
 	writeCount := countWrites()
 	for _, controller := range s.Controllers {
 		controller.Kill()
