@@ -34,8 +34,17 @@ func newGatewaySite(t *testing.T, hostCount int) *gatewaySite {
 	s := &gatewaySite{providerSite: connectProvider(t, newSiteWithHosts(t, cluster.Options{}, hostCount))}
 	s.router, s.remote = getRouter(newTenant("red")), &machine{Namespace: s.outside.Namespace, ip: remoteAddress, port: s.outside.port}
 	s.router.Gateway = &holdfastv1.Gateway{Network: "public", Ips: []string{gatewayIP.String()}}
-	s.moveGateway(t, 0, 1)
+	s.createGateway(t)
 	return s
+}
+
+// createGateway commits s.router with the candidates hv-0 and hv-1, and returns when hv-0 holds the gateway.
+func (s *gatewaySite) createGateway(t *testing.T) {
+	t.Helper()
+	s.router.Gateway.Hypervisors = []string{"hv-0", "hv-1"}
+	s.applyIntent(t, intenttest.Put(s.router))
+	s.waitForHeldCount(t, 0, 1) // hv-1 may claim a new gateway first, which ends a wait.
+	s.moveGateway(t, 0, 1)
 }
 
 func getRouter(tenant []*holdfastv1.Operation) *holdfastv1.Router {

@@ -24,7 +24,7 @@ func testIPv6Gateway(t *testing.T) {
 	upstream, remote := s.addProviderIPv6(t, "")
 	gateway := &machine{ip: getIPv6(gatewayIP), port: &holdfastv1.Port{Id: "gateway"}}
 	s.router.Gateway = &holdfastv1.Gateway{Network: "public", Ips: []string{gatewayIP.String(), gateway.ip.String()}}
-	s.moveGateway(t, 0, 1)
+	s.createGateway(t)
 	upstream.MustRun(t, "ip route add 2001:db8::/46 via %s", gateway.ip)
 	s.applyIntent(t, newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "egress", IpVersion: 6},
 		&holdfastv1.SecurityRule{Direction: "ingress", IpVersion: 6, Protocol: "tcp", PortMin: 80, PortMax: 80},

@@ -430,13 +430,15 @@ func (e *Elector) publishClaims() {
 	clear(e.claimed)
 }
 
-// ListSettled returns, by slot, the generations of the local gateways that this hypervisor holds, cannot hold, or leaves to a preceding one.
+// ListSettled returns, by slot, the generations of the local gateways that this hypervisor holds, cannot hold, or leaves to another:
+// a preceding one, or one that has claimed under this generation. A hold-down therefore delays no wait.
 func (e *Elector) ListSettled() map[uint16]uint64 {
 	generations := make(map[uint16]uint64, len(e.routersBySlot))
 	for slot, router := range e.routersBySlot {
 		current := e.states[router]
 		if current != nil && (current.isConfirmed && current.handover == nil || current.IsUnmapped || current.hasForeignHolder ||
-			e.isAlive(current.holder) && current.getRank(current.holder) < current.getRank(e.tunnelIP)) {
+			current.holder != e.tunnelIP && e.isAlive(current.holder) &&
+				(current.getRank(current.holder) < current.getRank(e.tunnelIP) || current.term != 0 && !current.hasEarlierClaim())) {
 			generations[slot] = current.Generation
 		}
 	}

@@ -81,6 +81,16 @@ func TestGatewayIsSettledOnlyAfterItsHandover(t *testing.T) {
 	}
 }
 
+func TestGatewayIsSettledDuringAHoldDown(t *testing.T) {
+	s := newSimulation(t, 1, 0, 1)
+	s.hosts[0].hasSwitch = false
+	s.runFor(2 * time.Second)
+	s.hosts[0].hasSwitch = true
+	s.runFor(time.Second)
+	s.requireHolder(1)
+	require.NotEmpty(t, s.hosts[0].elector.ListSettled())
+}
+
 func TestHostThatIsCutOffWithAnOutdatedListStaysSilent(t *testing.T) {
 	for _, cutOffIndex := range []int{0, 1} {
 		t.Run(fmt.Sprint("candidate ", cutOffIndex), func(t *testing.T) {
