@@ -27,8 +27,8 @@ func (p *pinCounter) pinCurrent() *watch.Pin {
 	return p.NewPin(p.state.ShareSnapshot(), func() { p.shareCount.Add(-1) })
 }
 
-// applyChanges admits an update with an equal form only for a rule, whose group can get another tenant, and not in a coalesced transaction.
-func (s resourceSet) applyChanges(t *testing.T, changes []*holdfastv1.ResourceChange, isCoalesced bool) {
+// applyChanges admits an update with an equal form only if mayHaveNewTenant, which is nil for a coalesced transaction, is true for it.
+func (s resourceSet) applyChanges(t *testing.T, changes []*holdfastv1.ResourceChange, mayHaveNewTenant func(*holdfastv1.Resource) bool) {
 	for _, change := range changes {
 		previous, exists := s[change.Kind+"/"+change.Id]
 		require.Equal(t, change.Action != "create" && change.Action != "enter", exists, "%v", change)
@@ -36,7 +36,7 @@ func (s resourceSet) applyChanges(t *testing.T, changes []*holdfastv1.ResourceCh
 		if change.Resource != nil {
 			s.put(change.Resource)
 		}
-		if isCoalesced || change.Kind != "security_rule" {
+		if mayHaveNewTenant == nil || !mayHaveNewTenant(change.Resource) {
 			require.NotEqual(t, previous, s[change.Kind+"/"+change.Id], "%v changes nothing", change)
 		}
 	}
@@ -64,7 +64,7 @@ func TestCatchUpLeadsFromACompactedVersionToTheHistory(t *testing.T) {
 			part, isDone := catchUp.Read()
 			require.False(t, isDone || part.GetIsIncomplete())
 			require.Equal(t, f.state.GetVersion(), catchUp.GetVersion())
-			mirror.applyChanges(t, part.GetChanges(), true)
+			mirror.applyChanges(t, part.GetChanges(), nil)
 			require.Equal(t, f.listAt(f.state.GetVersion(), filter, 1000), mirror, "seed %d: %+v", seed, filter)
 			for _, change := range part.GetChanges() {
 				actions[change.Action] = true
@@ -72,9 +72,18 @@ func TestCatchUpLeadsFromACompactedVersionToTheHistory(t *testing.T) {
 		}
 		_, isDone := catchUp.Read()
 		require.True(t, isDone)
+		listNetworks := func() resourceSet {
+			return f.listAt(f.state.GetVersion(), intent.Filter{Kind: intent.KindNetwork}, 1000)
+		}
+		earlierNetworks := listNetworks()
 		applyRequests(1)
+		// A rule has the tenant of its group, and a port without a tenant has that of its network.
+		mayHaveNewTenant := func(resource *holdfastv1.Resource) bool {
+			port, key := resource.GetPort(), "network/"+resource.GetPort().GetNetwork()
+			return resource.GetSecurityRule() != nil || port != nil && port.Tenant == "" && earlierNetworks[key] != listNetworks()[key]
+		}
 		for _, transaction := range f.readAll(f.feed.NewWatcher(catchUp.GetVersion(), filter)) {
-			mirror.applyChanges(t, transaction.Changes, false)
+			mirror.applyChanges(t, transaction.Changes, mayHaveNewTenant)
 		}
 		require.Equal(t, f.listAt(f.state.GetVersion(), filter, 1000), mirror, "seed %d: %+v", seed, filter)
 		pins.Clear()
@@ -95,7 +104,7 @@ func TestLargeDifferenceSpansPartsOfOneSnapshot(t *testing.T) {
 		part, _ := catchUp.Read()
 		require.Equal(t, catchUp.GetVersion() == 0, part.IsIncomplete)
 		require.Less(t, part.SizeVT(), 128<<10)
-		mirror.applyChanges(t, part.Changes, true)
+		mirror.applyChanges(t, part.Changes, nil)
 		f.apply(intenttest.NewRequest(intenttest.PutHypervisors(5001 + partCount)[5000:]...))
 	}
 	require.Greater(t, partCount, 1)
