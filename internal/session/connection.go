@@ -267,7 +267,7 @@ func (srv *Server) fillStatus(status *protocol.Status) *protocol.Status {
 	}
 	verdicts, load := srv.verdicts.Load(), srv.getLoad()
 	*status = protocol.Status{
-		IsSaturated:        load.IsSaturated,
+		IsSaturated:        load.IsSaturated && !load.IsStuck,
 		IsSaturationShared: load.IsShared,
 		IsCongested:        srv.isLinkOverloaded.Load(),
 		BacklogMs:          uint32(backlog.Milliseconds()),

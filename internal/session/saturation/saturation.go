@@ -17,7 +17,7 @@ const (
 	MaxLag            = 100 * time.Millisecond
 	confirmationCount = 4
 	holdDuration      = time.Second
-	// A replica that has applied nothing of its backlog for progressTimeout is stuck, and its agents should leave.
+	// A replica that has applied nothing of its backlog for progressTimeout is stuck.
 	progressTimeout = 2 * time.Second
 
 	// FullShare is the Share of a controller that keeps all of its agents.
@@ -60,6 +60,8 @@ type State struct {
 	Load
 	// IsShared means that most masters with a weight are saturated, and at least two, so moving agents cannot help.
 	IsShared bool
+	// IsStuck means that its agents should leave although it is saturated. A transaction that all masters execute for seconds is no such case.
+	IsStuck bool
 	// Share, from 0 to FullShare, is the part of its weight that the controller can serve.
 	Share int
 	// MedianLag is the lower median over the masters with a weight, and MaxLag their highest.
@@ -99,8 +101,7 @@ func (t *Tracker) Update(now time.Time, sample Sample) *State {
 	if t.laggingCount >= confirmationCount {
 		t.saturatedAt = now
 	}
-	isStuck := sample.StuckDuration > progressTimeout
-	state := &State{Load: Load{sample.Lag, now.Sub(t.saturatedAt) < holdDuration && !isStuck, sample.HasWeight}}
+	state := &State{Load: Load{sample.Lag, now.Sub(t.saturatedAt) < holdDuration, sample.HasWeight}}
 
 	var lags []time.Duration
 	saturatedCount := 0
@@ -117,6 +118,7 @@ func (t *Tracker) Update(now time.Time, sample Sample) *State {
 		otherLags = otherLags[:len(lags)-1]
 	}
 	state.IsShared, state.MedianLag = saturatedCount > max(1, len(lags)/2), computeLowerMedian(lags)
+	state.IsStuck = sample.StuckDuration > progressTimeout && !state.IsShared
 	if len(lags) > 0 {
 		state.MaxLag = slices.Max(lags)
 	}

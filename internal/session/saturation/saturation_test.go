@@ -84,11 +84,14 @@ func TestStallIsNoSaturation(t *testing.T) {
 	}
 }
 
-func TestStuckReplicaIsNotSaturated(t *testing.T) {
-	m := newModel(0, current)
-	m.runFor(time.Second)
-	require.True(t, m.state.IsSaturated)
-	require.False(t, m.Update(m.now, Sample{LocalLag: 3 * time.Second, StuckDuration: 3 * time.Second}).IsSaturated)
+func TestReplicaIsStuckOnlyIfTheOthersAreNot(t *testing.T) {
+	for expected, other := range map[bool]Load{true: current, false: saturated} {
+		m := newModel(0, other)
+		m.runFor(time.Second)
+		require.False(t, m.state.IsStuck)
+		sample := Sample{LocalLag: 3 * time.Second, StuckDuration: 3 * time.Second, HasWeight: true, Others: m.others}
+		require.Equal(t, expected, m.Update(m.now, sample).IsStuck)
+	}
 }
 
 func TestMedianLagIgnoresOneSlowMasterOfTwo(t *testing.T) {
