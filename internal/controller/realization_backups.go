@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -10,6 +11,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/controller/peers"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -46,4 +48,29 @@ func (c *controller) waitThroughBackups(ctx context.Context, version uint64, lis
 			return err
 		})
 	}
+}
+
+// readThroughBackups records the reports of hypervisors at version while their master is stalled, until ctx ends. It calls finish once it has all.
+func (c *controller) readThroughBackups(ctx context.Context, version uint64, hypervisors []string, finish func()) {
+	var mutex sync.Mutex
+	reached := map[string]bool{}
+	c.waitThroughBackups(ctx, version, func() []string {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return slices.DeleteFunc(slices.Clone(hypervisors), func(hypervisor string) bool { return reached[hypervisor] })
+	}, func(response *peerapi.WaitForSwitchesResponse) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		healths := map[string]*protocol.Health{}
+		for _, condition := range response.Conditions {
+			healths[condition.Hypervisor] = condition.Health
+		}
+		for _, hypervisor := range response.Reached {
+			c.machine.Switches.RecordBackupReport(time.Now(), hypervisor, version, healths[hypervisor])
+			reached[hypervisor] = true
+		}
+		if len(reached) == len(hypervisors) {
+			finish()
+		}
+	})
 }

@@ -123,7 +123,13 @@ func (c *controller) runSwitchStateRound() {
 		peers.CallMembers(members, func(member consensus.Member) struct{} {
 			ctx, cancel := c.peers.LimitCallToSuspect(ctx, member.Name, func() bool { return time.Since(start) >= peers.SuspectReportTimeout })
 			defer cancel()
+			var backups sync.WaitGroup
+			if !awaitsAllMasters {
+				backups.Go(func() { c.readThroughBackups(ctx, snapshot.GetVersion(), groups[member.Name], cancel) })
+			}
 			c.requestSwitchStates(ctx, member, requests[member.Name])
+			cancel()
+			backups.Wait()
 			return struct{}{}
 		})
 		return struct{}{}

@@ -29,6 +29,8 @@ type Table struct {
 	// These sets spare a query the rows of healthy switches. A detached row follows no floor, an
 	// unmatched one has either a session or a registration, and a departed one has a departure.
 	detached, unmatched, departed map[*row]bool
+	// backedUp has the rows with a backupReport.
+	backedUp map[*row]bool
 	// connectedCount is the number of rows with a session.
 	connectedCount int
 	// changes has the hypervisors whose reports have changed other than by a later version. droppedChangeCount precede them.
@@ -48,6 +50,7 @@ type row struct {
 	// departure is the last report of a session that has none any more. It counts for ReportLifetime after departedAt.
 	departure  report
 	departedAt time.Time
+	backupReport
 }
 
 // report has epoch 0 if there is none.
@@ -83,7 +86,7 @@ func (t *Table) lock() {
 	t.mutex.Lock()
 	if t.rows == nil {
 		t.rows, t.masters = map[string]*row{}, map[string]*master{}
-		t.detached, t.unmatched, t.departed = map[*row]bool{}, map[*row]bool{}, map[*row]bool{}
+		t.detached, t.unmatched, t.departed, t.backedUp = map[*row]bool{}, map[*row]bool{}, map[*row]bool{}, map[*row]bool{}
 	}
 }
 
@@ -177,6 +180,9 @@ func (t *Table) recordState(now time.Time, m *master, r *row, sequence uint64, s
 	}
 	setMembership(t.detached, r, !slices.ContainsFunc(r.sessions, func(s sessionState) bool { return s.followsFloor }))
 	setMembership(t.unmatched, r, r.isRegistered != (len(r.sessions) > 0))
+	if next.report.Version < previous.Version {
+		t.removeBackupReport(r)
+	}
 	if next.report.epoch != previous.epoch || next.report.Condition != previous.Condition || next.report.Version < previous.Version {
 		t.recordChange(r)
 	}
@@ -204,6 +210,7 @@ func (t *Table) removeExpired(now time.Time) {
 			t.forgetMaster(m)
 		}
 	}
+	t.expireBackupReports(now)
 	maps.DeleteFunc(t.departed, func(r *row, _ bool) bool {
 		if now.Sub(r.departedAt) < ReportLifetime {
 			return false
@@ -222,10 +229,13 @@ func (t *Table) GetSwitch(now time.Time, hypervisor string) Switch {
 }
 
 func (r *row) getSwitch(now time.Time) Switch {
-	var latest report
 	if r == nil {
 		return Switch{}
 	}
+	return r.applyBackupReport(now, r.getMasterReport(now))
+}
+
+func (r *row) getMasterReport(now time.Time) (latest report) {
 	if now.Sub(r.departedAt) < ReportLifetime {
 		latest = r.departure
 	}
@@ -234,7 +244,7 @@ func (r *row) getSwitch(now time.Time) Switch {
 			latest = s.getReport()
 		}
 	}
-	return latest.Switch
+	return latest
 }
 
 // ListChanged returns the hypervisors for which GetSwitch has changed since position, other than by a later

@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/controller/peerapi"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/session"
 )
 
@@ -196,4 +197,29 @@ func TestTableNeverOverstatesASwitchAndConverges(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBackupReportCountsUntilTheMasterHasALaterOne(t *testing.T) {
+	var table Table
+	master, health := newFakeMaster("a"), &protocol.Health{InactiveSlots: []byte{2}}
+	report := func(info session.Info) Switch {
+		info.Hypervisor = "hv"
+		master.putSession(info)
+		master.poll(&table, "hv")
+		return table.GetSwitch(time.Now(), "hv")
+	}
+	table.RecordBackupReport(time.Now(), "hv", 9, health)
+	require.Zero(t, table.GetSwitch(time.Now(), "hv"), "no master has reported")
+
+	report(session.Info{Epoch: 2, Version: 5})
+	table.RecordBackupReport(time.Now(), "hv", 9, health)
+	require.Same(t, health, report(session.Info{Epoch: 2, Version: 6}).Condition.Health)
+	require.Equal(t, uint64(9), table.GetSwitch(time.Now(), "hv").Version)
+	require.Equal(t, "held", report(session.Info{Epoch: 2, Version: 6, HoldReason: "held"}).Condition.HoldReason)
+	require.Nil(t, report(session.Info{Epoch: 2, Version: 9}).Condition.Health)
+
+	table.RecordBackupReport(time.Now(), "hv", 20, health)
+	require.Equal(t, uint64(10), report(session.Info{Epoch: 10, Version: 10}).Version, "the epoch has ended")
+	table.RecordBackupReport(time.Now(), "hv", 20, health)
+	require.Equal(t, uint64(3), report(session.Info{Epoch: 10, Version: 3}).Version, "the switch has lost its table")
 }
