@@ -18,15 +18,16 @@ func (s *selector) search(fault *leaveReason) {
 			s.probeStandby(c)
 		}
 	}
-	if s.findContact(s.isUsable) != nil && !s.awaitsFirstChoice() || s.defersDial() {
+	isEnough := func(c *contact) bool { return s.isUsable(c) && !(c.status.IsSaturated && s.needsTransfer()) }
+	if s.findContact(isEnough) != nil && !s.awaitsFirstChoice() || s.defersDial() {
 		return
 	}
 	// Under a backlogged master, each dial waits three times as long as the fault had lasted at the one before.
-	if fault != errSilent && fault != errLeaving && (s.isMasterBacklogged() || s.needsTransfer()) && !s.isDue(s.nextDial+min(3*(s.nextDial-s.faultStart), 2*contactTimeout)) {
+	if (s.needsTransfer() || fault != errSilent && fault != errLeaving && s.isMasterBacklogged()) && !s.isDue(s.nextDial+min(3*(s.nextDial-s.faultStart), 2*contactTimeout)) {
 		return
 	}
 	// One current controller without weight is enough, since the agent only needs it until one with a weight serves.
-	hasLastChoice := s.findContact(func(c *contact) bool { return s.isCurrent(c) && !c.status.IsOverloaded }) != nil
+	hasLastChoice := s.findContact(func(c *contact) bool { return s.isCurrent(c) && !c.status.IsOverloaded && !c.status.IsSaturated }) != nil
 	next := s.findNextDial(fault, func(c *candidate) bool { return c.Weight == 0 && !hasLastChoice && s.isUnweightedDialDue() })
 	isPending := slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.askTime != 0 })
 	if next == nil && (!isPending && len(s.contacts) < maxContactCount || s.isDue(s.getNextDialTime())) {

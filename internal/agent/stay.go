@@ -1,20 +1,25 @@
 package agent
 
 import (
-	"cmp"
 	"slices"
 	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
 // stayDuration is the mean time for which an agent with a backup stays with a master that is stalled. With the failure
 // timeout it outlasts a stall of 150 ms. Port status, queries and very large deltas are delayed that long. See journal/two-sources.md.
 const stayDuration = 200 * time.Millisecond
 
+// In a larger cluster some master stalls more often, and each backup has fewer of its agents. The stay with the only failing
+// master therefore grows by stayDuration for each controllersPerStay controllers, up to maxStayDuration. See journal/saturation.md.
+const controllersPerStay, maxStayDuration = 5, 800 * time.Millisecond
+
 // stay is a part of master.
 type stay struct {
 	isStaying bool
-	// stayDeadline is when the agent follows the present verdict although it has a backup, or 0.
-	stayDeadline instant
+	// stayDeadline is when the agent follows the present verdict although it has a backup, or 0. lastStayDeadline applies if no other controller fails.
+	stayDeadline, lastStayDeadline instant
 }
 
 // updateStay decides whether the agent waits for the end of the master's stall. It precedes all other decisions about the master.
@@ -29,8 +34,12 @@ func (s *selector) updateStay() {
 	case verdict == nil:
 		m.stayDeadline = 0
 	case verdict.FindSuspect(m.peerName).IsStalled && slices.ContainsFunc(s.contacts, hasLiveBackup):
-		m.stayDeadline = cmp.Or(m.stayDeadline, s.now+s.addJitter(stayDuration))
-		m.isStaying = !s.isDue(m.stayDeadline)
+		if m.stayDeadline == 0 {
+			m.stayDeadline = s.now + s.addJitter(stayDuration)
+			m.lastStayDeadline = m.stayDeadline + min(stayDuration*time.Duration(s.weightedCount)/controllersPerStay, maxStayDuration) - stayDuration
+		}
+		isOtherFailing := func(suspect *protocol.Suspect) bool { return !suspect.IsRecovering && suspect.Name != m.peerName }
+		m.isStaying = !s.isDue(m.stayDeadline) || !slices.ContainsFunc(verdict.Suspects, isOtherFailing) && !s.isDue(m.lastStayDeadline)
 	}
 	if m.isStaying {
 		s.recordBusy() // The silence is explained, and a search would cost each standby a probe per agent.

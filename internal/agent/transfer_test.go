@@ -1,0 +1,88 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
+)
+
+// saturate makes the controllers with a weight saturated, and stale since now. Those without one are current.
+func (m *model) saturate(weightedCount int, complete func(*modelConnection)) {
+	m.selector.weightedCount, m.executionStart = weightedCount, m.elapsed
+	m.setBehavior(0, weightedCount, behaviorExecuting)
+	m.completeStatus = func(c *modelConnection) {
+		c.status.IsSaturated, c.status.IsSaturationShared = c.Weight > 0, true
+		complete(c)
+	}
+}
+
+func TestSharedSaturationCostsNoMoveAndNoDial(t *testing.T) {
+	runWithSeeds(t, 10, func(t *testing.T, seed uint64) {
+		m := newUnweightedVoterModel(t, seed, 20_000, 5, 15)
+		m.saturate(15, func(*modelConnection) {})
+		m.runFor(time.Minute)
+		require.Empty(t, m.reasons)
+		require.Empty(t, m.dials)
+	})
+}
+
+func TestVotersThatOutnumberSaturatedMastersTakeTheAgentsThatTheyAdmit(t *testing.T) {
+	m, admitsTransfers := newUnweightedVoterModel(t, 1, 100, 3, 2), false
+	m.saturate(2, func(c *modelConnection) { c.status.AcceptsTransfer = admitsTransfers && c.Weight == 0 })
+	m.runFor(20 * time.Second)
+	require.Empty(t, m.reasons)
+	admitsTransfers = true
+	m.waitUntil(2*time.Second, m.isServedByLastChoice)
+	m.runFor(20 * time.Second)
+	require.Len(t, m.hellos, 1, "the agent has returned to a saturated master")
+}
+
+func TestCrashUnderSharedSaturationMovesToTheStandbyAtOnce(t *testing.T) {
+	m := newUnweightedVoterModel(t, 1, 20_000, 5, 15)
+	m.saturate(15, func(*modelConnection) {})
+	m.runFor(5 * time.Second)
+	m.setBehavior(0, 1, behaviorStopped)
+	m.advanceTick()
+	require.Equal(t, []string{m.selector.candidates[1].Name}, m.hellos)
+}
+
+func TestShedAgentLeavesOnlyWhenItIsAdmitted(t *testing.T) {
+	m, admitsTransfers := newSteadyModel(t, 1, 5), false
+	slow := m.selector.candidates[0]
+	m.completeStatus = func(c *modelConnection) {
+		c.status.ShedsAgent, c.status.IsFull, c.status.AcceptsTransfer = c.candidate == slow, c.candidate == slow && !c.hasHello, admitsTransfers && c.candidate != slow
+	}
+	m.runFor(10 * time.Second)
+	require.Empty(t, m.reasons)
+	admitsTransfers = true
+	m.waitUntil(2*transferInterval, func() bool { return len(m.reasons) > 0 })
+	m.runFor(time.Minute)
+	require.Equal(t, []error{errShed}, m.reasons)
+	require.Equal(t, []string{m.selector.candidates[1].Name}, m.hellos)
+	require.LessOrEqual(t, len(m.dials), 2, "the agent keeps its connection to the slow controller")
+}
+
+func TestStayWithTheOnlyStalledMasterGrowsWithTheCluster(t *testing.T) {
+	for _, test := range []struct {
+		controllerCount, stalledCount int
+		expected                      time.Duration
+	}{{5, 1, 200 * time.Millisecond}, {15, 1, 600 * time.Millisecond}, {15, 2, 200 * time.Millisecond}, {40, 1, maxStayDuration}} {
+		m := newSteadyModel(t, 1, test.controllerCount)
+		var suspects []*protocol.Suspect
+		for _, c := range []*candidate{m.selector.candidates[0], m.selector.candidates[4]}[:test.stalledCount] {
+			suspects = append(suspects, &protocol.Suspect{Name: c.Name, IsStalled: true})
+		}
+		m.setBehavior(0, 1, behaviorPaused)
+		m.selector.master.epoch = 7
+		m.completeStatus = func(c *modelConnection) { c.status.Suspects, c.status.BackupEpoch = suspects, 7 }
+		for _, c := range m.connections[1:] {
+			c.probe = &protocol.Probe{} // The standby pushes the verdict.
+		}
+		start := m.elapsed
+		m.waitUntil(time.Second, func() bool { return len(m.reasons) > 0 })
+		require.InDelta(t, test.expected, m.elapsed-start, float64(stayDuration/4+answerSpread), "%+v", test)
+	}
+}
