@@ -33,7 +33,10 @@ func (s *selector) updateStay() {
 	switch {
 	case verdict == nil:
 		m.stayDeadline = 0
-	case verdict.FindSuspect(m.peerName).IsStalled && slices.ContainsFunc(s.contacts, hasLiveBackup):
+	case !verdict.FindSuspect(m.peerName).IsStalled:
+	case m.isSwept() && !s.isDue(m.lastDelta+protocol.RareHeartbeatInterval) && m.status.IsCongested && !protocol.IsLagging(m.status.GetStaleness()):
+		m.isStaying = true // It delivers, so only its probes have stalled, behind the overflow of its link.
+	case slices.ContainsFunc(s.contacts, hasLiveBackup):
 		if m.stayDeadline == 0 {
 			m.stayDeadline = s.now + s.addJitter(stayDuration)
 			m.lastStayDeadline = m.stayDeadline + min(stayDuration*time.Duration(s.weightedCount)/controllersPerStay, maxStayDuration) - stayDuration

@@ -44,6 +44,8 @@ type Config struct {
 	// FailureTimeout is the silence after which a member is suspected, and HoldDown how long it must
 	// then be healthy after a first fault. Zero means the default of package health.
 	FailureTimeout, HoldDown time.Duration
+	// GetDeliveryState is that of health.Config.
+	GetDeliveryState func(name string) (isAdvancing, isOverflowing bool)
 	// CheckpointLogBytes is the log growth that triggers a checkpoint, unless a
 	// quarter of the last checkpoint is more; 0 means 32 MiB.
 	CheckpointLogBytes int64

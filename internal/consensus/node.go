@@ -115,6 +115,7 @@ func Start(config Config) (*Node, error) {
 		DisableCascading:    config.DisableCascading,
 		FailureTimeout:      config.FailureTimeout,
 		HoldDown:            config.HoldDown,
+		GetDeliveryState:    config.GetDeliveryState,
 		Seeds:               config.Seeds,
 		ResumeOnReceipts:    config.ResumeOnReceipts,
 		IsFeatureVersion5:   config.IsFeatureVersion5,

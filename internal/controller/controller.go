@@ -101,6 +101,14 @@ func runOnce(ctx context.Context, config Config) error {
 		StateMachine: c.machine, StateMachineReady: isAssembled, Logger: config.Logger, DialerAdapter: network.AdaptDialer,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown, ResumeOnReceipts: config.ResumeOnReceipts,
+		GetDeliveryState: func(name string) (isAdvancing, isOverflowing bool) {
+			select {
+			case <-isAssembled:
+				return c.sessionServer.GetDeliveryState(name)
+			default:
+				return false, false
+			}
+		},
 		IsFeatureVersion5: func() bool { return c.machine.GetSettings().GetFeatureVersion() >= intent.FeatureVersion5 },
 		CheckPromotion: func(ctx context.Context, member consensus.Member) error {
 			select {

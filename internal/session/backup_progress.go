@@ -20,6 +20,8 @@ const (
 	reportIntervalPerController = 200 * time.Microsecond
 	// A controller whose link is slower than its peak rate by maxBackupSlowdown sends for no other, until congestionHoldDown after that.
 	maxBackupSlowdown, congestionHoldDown = 1.25, time.Second
+	// overflowReportTimeout exceeds the interval of the reports on an overloaded link.
+	overflowReportTimeout = backup.MaxReportInterval + 50*time.Millisecond
 	// maxDeliveryTime is how long after a master has reported a change it may still arrive. It covers a heavy tenant's interval and a repair.
 	maxDeliveryTime = 60 * time.Millisecond
 	// backupFeatureVersion is active only once every controller reports its progress.
@@ -61,8 +63,9 @@ type backedUpMaster struct {
 	gap atomic.Pointer[gap]
 	// isInTime means that it reports and is not late. isStalled means that it is late by stalledLag or more.
 	isInTime, isStalled atomic.Bool
-	// load is from the last report.
-	load reportedLoad
+	// load and isOverflowing are from the last report.
+	isOverflowing atomic.Bool
+	load          reportedLoad
 }
 
 // gap is immutable. A late master has sent the changes up to sentVersion, and those up to deliveredVersion have arrived.
@@ -157,7 +160,17 @@ func (srv *Server) ReceiveReport(packet []byte) {
 	}
 	master := srv.backups.findMaster(report.Master)
 	master.load.store(report.Load)
+	master.isOverflowing.Store(report.IsOverflowing)
 	master.RecordReport(report.SentVersion, time.Now())
+}
+
+// GetDeliveryState is health.Config.GetDeliveryState. It does not wait for Server.mutex.
+func (srv *Server) GetDeliveryState(name string) (isAdvancing, isOverflowing bool) {
+	master, now := srv.backups.findMaster(name), time.Now()
+	if master == nil {
+		return false, false
+	}
+	return master.IsAdvancing(now), master.isOverflowing.Load() && master.GetSilence(now) < overflowReportTimeout
 }
 
 // exchangeProgress runs until ctx ends, and never waits for Server.mutex. An idle server wakes once per backup.MaxReportInterval.
@@ -183,7 +196,10 @@ func (srv *Server) exchangeProgress(ctx context.Context) {
 		age, interval := now.Sub(reportedAt), max(progressInterval/2, time.Duration(s.controllerCount.Load())*reportIntervalPerController)
 		if s.hasAgents.Load() && (age >= backup.MaxReportInterval || isBusy && float64(age) >= float64(interval)*srv.packetLimiter.GetSlowdown()) {
 			reportedVersion, reportedAt = sentVersion, now
-			if packet := (backup.Report{Master: srv.config.Name, SentVersion: sentVersion, Load: srv.getLoad().Load}).Encode(srv.config.GetHistory(), srv.config.GetClusterID()); packet != nil {
+			report := backup.Report{
+				Master: srv.config.Name, SentVersion: sentVersion, Load: srv.getLoad().Load, IsOverflowing: srv.isLinkOverloaded.Load() || srv.packetLimiter.MayOverflow(now),
+			}
+			if packet := report.Encode(srv.config.GetHistory(), srv.config.GetClusterID()); packet != nil {
 				srv.config.Backup.SendReport(packet)
 			}
 		}

@@ -116,7 +116,8 @@ func (srv *Server) sampleLoad(ctx context.Context) {
 		}
 		state := tracker.Update(now, sample)
 		s.state.Store(state)
-		s.hasSpareCapacity.Store(!state.IsSaturated && sample.LocalLag <= saturation.MaxLag && srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount)
+		isInTime := !state.IsSaturated && sample.LocalLag <= saturation.MaxLag
+		s.hasSpareCapacity.Store(isInTime && !srv.isLinkOverloaded.Load() && srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount)
 		if state.IsSaturated && srv.config.ReportSaturation != nil {
 			srv.config.ReportSaturation()
 		}
@@ -152,7 +153,7 @@ func (c *connection) isOutsideShare() bool {
 func (srv *Server) admitTransfer(probe *protocol.Probe, status *protocol.Status) bool {
 	isFull := status.IsFull && (!probe.HasFailedMaster || status.IsSaturationShared && !srv.load.lastScan.Load().canUnweightedReplace)
 	switch {
-	case isFull, status.ShedsAgent, status.Diverged, srv.stopping.Load(), protocol.IsLagging(status.GetStaleness()):
+	case isFull, status.Leaving && !probe.HasFailedMaster, status.ShedsAgent, status.Diverged, srv.stopping.Load(), protocol.IsLagging(status.GetStaleness()):
 		return false
 	case srv.hasSpareCapacity():
 		return srv.load.transferLimiter.Allow()

@@ -72,6 +72,9 @@ type Config struct {
 	Nonce uint64
 	// FailureTimeout and HoldDown replace their defaults unless they are zero.
 	FailureTimeout, HoldDown time.Duration
+	// GetDeliveryState, unless nil, returns what the last datagrams of the member called name show: that it sends
+	// new versions to its agents, and that those overflow its link. It must not block.
+	GetDeliveryState func(name string) (isAdvancing, isOverflowing bool)
 }
 
 // Detector is one member's failure detector. Every member measures itself and its links,

@@ -159,6 +159,8 @@ func (d *Detector) diagnoseMembers() {
 	hasBulkMajority := d.reachesMajority(func(m *member) bool { return !d.isSilent(m) && !d.isBulkStalled(m, (paddedProbeRatio+1)*probeInterval) })
 	for _, m := range d.members {
 		switch signal, h := d.findOutlier(m); {
+		case !hasMajority && m.isSuspected && m.observedFault.cause == CauseSilent && d.isSilent(m):
+			// After the loss of a site, each stall of a survivor ends the majority. The site has not returned by that.
 		case m == d.self || !hasMajority:
 			m.observedFault = fault{}
 		case d.isSilent(m) && signal.cause == CauseStarved && d.now-m.lastContactAt < connectTimeout && !m.isDisconnected:

@@ -19,6 +19,8 @@ const (
 	noBackoffCount, maxGroupCount = 2, 4
 	// persistenceTime tells a fault from a stall.
 	persistenceTime = 200 * time.Millisecond
+	// overflowDuration is the time that a limiter needs to drain a link that its own deltas have filled.
+	overflowDuration = time.Second
 	// flapCount is the number of such silences in one hold-down that is called flapping.
 	flapCount = 3
 )
@@ -36,6 +38,8 @@ func (c decayingCount) getValue(now, unit time.Duration) float64 {
 // history is a voter's memory of the verdicts on one member.
 type history struct {
 	isSuspected, hasBeenHealthy bool
+	// canMove means that moving the member's agents could help with its present fault.
+	canMove bool
 	// heldCause is set from a verdict until the end of its hold-down.
 	heldCause Cause
 	// failedAt is the last time at which a majority observed the fault. The hold-down ends at failedAt+holdDown.
@@ -85,7 +89,7 @@ func (d *Detector) castVotes() (hasChanged bool) {
 	var votes []*schema.SuspicionVote
 	for _, m := range slices.Concat(d.chooseSuspects(&d.voters), d.chooseSuspects(&d.nonVoters)) {
 		if d.self.isVoter && d.canVote {
-			votes = append(votes, &schema.SuspicionVote{Name: m.name, Cause: string(cmp.Or(m.heldCause, m.observedFault.cause)), IsObserved: d.isConfirmed(m, 0)})
+			votes = append(votes, &schema.SuspicionVote{Name: m.name, Cause: string(cmp.Or(m.heldCause, m.observedFault.cause)), IsObserved: d.isConfirmed(m, 0) && (m.canMove || m.isVoter)})
 		}
 	}
 	slices.SortFunc(votes, func(a, b *schema.SuspicionVote) int { return cmp.Compare(a.Name, b.Name) })
@@ -120,16 +124,28 @@ func (d *Detector) chooseSuspects(g *group) (candidates []*member) {
 		}
 		// Many slow or overloaded members have a common cause, and the rest could not take their agents.
 		f := m.observedFault
-		canMove := f.isUnresponsive || faultyCount <= g.maxFaultyCount
+		m.canMove = f.isUnresponsive || faultyCount <= g.maxFaultyCount
 		if isOverloaded && f.cause != CauseSilent { // A full link delays full-size probes by several of TCP's timeouts.
-			canMove = f.isUnresponsive && d.now-f.causeStartedAt >= connectTimeout
+			m.canMove = f.isUnresponsive && d.now-f.causeStartedAt >= connectTimeout
 		}
-		if m != d.self && (m.heldCause != "" || (d.isConfirmed(m, max(f.backoff, persistence)) && canMove)) {
+		m.canMove = m.canMove && !d.mayOverflowLink(m)
+		if m != d.self && (m.heldCause != "" || (d.isConfirmed(m, max(f.backoff, persistence)) && m.canMove)) {
 			candidates = append(candidates, m)
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b *member) int { return cmp.Compare(d.getPriority(b), d.getPriority(a)) })
 	return candidates[:min(len(candidates), g.maxSuspectCount)]
+}
+
+// mayOverflowLink reports whether the fault of m may be the start of a load that fills its link. Its probes then wait behind
+// lost segments before its limiter knows of them. No commit waits for a non-voter, so that gets the time to lower its rate.
+func (d *Detector) mayOverflowLink(m *member) bool {
+	f := m.observedFault
+	if f.cause == "" || m.isVoter || m.isDisconnected || d.now-f.startedAt >= overflowDuration || d.GetDeliveryState == nil {
+		return false
+	}
+	isAdvancing, isOverflowing := d.GetDeliveryState(m.name)
+	return isOverflowing || isAdvancing && f.isUnresponsive
 }
 
 // getPriority orders the candidates for the slots: one that stays unresponsive, then one that stays slow,

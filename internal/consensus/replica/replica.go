@@ -70,8 +70,9 @@ type Config struct {
 	Logger              *slog.Logger
 	DisableFastElection bool
 	DisableCascading    bool
-	// FailureTimeout and HoldDown are those of health.Config.
+	// FailureTimeout, HoldDown and GetDeliveryState are those of health.Config.
 	FailureTimeout, HoldDown time.Duration
+	GetDeliveryState         func(name string) (isAdvancing, isOverflowing bool)
 	// Seeds are the configured peer addresses. The host reports their answers with ReportDiscovery.
 	Seeds []string
 	// ResumeOnReceipts is that of consensus.Config.
@@ -133,7 +134,7 @@ func New(config Config, disk Disk, record *Record) *Replica {
 	r.peersByName, r.peersByID = map[string]*peer{}, map[uint64]*peer{}
 	r.self, r.verdictCounts = r.getPeer(config.Name), map[health.Cause]uint64{}
 	r.detector = health.New(health.Config{
-		Name: config.Name, Host: config.Host, Nonce: r.nonce, FailureTimeout: config.FailureTimeout, HoldDown: config.HoldDown,
+		Name: config.Name, Host: config.Host, Nonce: r.nonce, FailureTimeout: config.FailureTimeout, HoldDown: config.HoldDown, GetDeliveryState: config.GetDeliveryState,
 	})
 	r.downstream = cascade.Downstream{Logger: config.Logger, Send: r.sendSubscription, Stream: r.nonce}
 	r.state, r.log = disk.State, disk.Log

@@ -17,7 +17,7 @@ func newHistory(stamp uint64) (table *loghistory.Table) {
 }
 
 func TestOnlyAControllerOfTheClusterCanReport(t *testing.T) {
-	history, expected := newHistory(1), Report{Master: "controller-1", SentVersion: 7, Load: saturation.Load{Lag: 3 * time.Second, IsSaturated: true, HasWeight: true}}
+	history, expected := newHistory(1), Report{Master: "controller-1", SentVersion: 7, IsOverflowing: true, Load: saturation.Load{Lag: 3 * time.Second, IsSaturated: true, HasWeight: true}}
 	packet := expected.Encode(history, "cluster")
 	decoded, isValid := DecodeReport(packet, history, "cluster")
 	require.True(t, isValid)

@@ -11,6 +11,9 @@ const (
 	MaxReportInterval = 250 * time.Millisecond
 	// A master that has not reported for reportTimeout has no backup: UDP may be blocked, and every delta would be sent twice.
 	reportTimeout = 2 * time.Second
+	// aliveTimeout is below the default failure timeout, so it delays no verdict on a master that has stopped.
+	// advanceTimeout covers a sender whose link has just overflowed.
+	aliveTimeout, advanceTimeout = 50 * time.Millisecond, 200 * time.Millisecond
 
 	// MinThreshold and MaxThreshold bound the lag at which a silent master is late.
 	MinThreshold = 5 * time.Millisecond
@@ -27,10 +30,10 @@ const (
 
 // Master is what a backup knows about another controller.
 type Master struct {
-	// mutex guards report and reportedAt, which arrive on another goroutine.
-	mutex      sync.Mutex
-	report     uint64
-	reportedAt time.Time
+	// mutex guards report, reportedAt and advancedAt, which arrive on another goroutine.
+	mutex                  sync.Mutex
+	report                 uint64
+	reportedAt, advancedAt time.Time
 
 	// Update sets these fields. SentVersion is that of the last report, and Lag the age of the version after it.
 	SentVersion            uint64
@@ -43,15 +46,28 @@ type Master struct {
 func (m *Master) RecordReport(sentVersion uint64, now time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if sentVersion > m.report {
+		m.advancedAt = now
+	}
 	if sentVersion >= m.report {
 		m.report, m.reportedAt = sentVersion, now
 	}
 }
 
 // IsReporting may be called from any goroutine.
-func (m *Master) IsReporting(now time.Time) bool {
+func (m *Master) IsReporting(now time.Time) bool { return m.GetSilence(now) < reportTimeout }
+
+// GetSilence returns the age of the last report. It may be called from any goroutine.
+func (m *Master) GetSilence(now time.Time) time.Duration {
 	_, silence := m.getReport(now)
-	return silence < reportTimeout
+	return silence
+}
+
+// IsAdvancing reports whether a report has just arrived, and one with a new version recently. It may be called from any goroutine.
+func (m *Master) IsAdvancing(now time.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return now.Sub(m.reportedAt) < aliveTimeout && now.Sub(m.advancedAt) < advanceTimeout
 }
 
 func (m *Master) getReport(now time.Time) (sentVersion uint64, silence time.Duration) {

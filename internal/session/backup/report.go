@@ -21,6 +21,7 @@ const versionOffset, lagOffset, flagsOffset, reportHeaderSize = 8, 16, 18, 19
 const (
 	flagSaturated = 1 << iota
 	flagWeight
+	flagOverflowing
 )
 
 // Report says that Master has sent its agents all changes up to SentVersion.
@@ -28,6 +29,8 @@ type Report struct {
 	Master      string
 	SentVersion uint64
 	Load        saturation.Load
+	// IsOverflowing means that its link drops packets behind a queue that its deltas have probably caused.
+	IsOverflowing bool
 }
 
 // Encode returns the datagram, or nil if history has no key yet.
@@ -37,6 +40,9 @@ func (r Report) Encode(history *loghistory.Table, clusterID string) []byte {
 	binary.BigEndian.PutUint16(packet[lagOffset:], uint16(min(r.Load.Lag.Milliseconds(), math.MaxUint16)))
 	if r.Load.IsSaturated {
 		packet[flagsOffset] |= flagSaturated
+	}
+	if r.IsOverflowing {
+		packet[flagsOffset] |= flagOverflowing
 	}
 	if r.Load.HasWeight {
 		packet[flagsOffset] |= flagWeight
@@ -56,5 +62,5 @@ func DecodeReport(packet []byte, history *loghistory.Table, clusterID string) (r
 	return Report{string(packet[reportHeaderSize:size]), binary.BigEndian.Uint64(packet[versionOffset:]), saturation.Load{
 		Lag:         time.Duration(binary.BigEndian.Uint16(packet[lagOffset:])) * time.Millisecond,
 		IsSaturated: packet[flagsOffset]&flagSaturated != 0, HasWeight: packet[flagsOffset]&flagWeight != 0,
-	}}, true
+	}, packet[flagsOffset]&flagOverflowing != 0}, true
 }

@@ -45,3 +45,22 @@ func checkSiteLossOnPacketLimitedLinks(t *testing.T, directory string) {
 		require.Zero(t, staleCount+unacknowledgedCount, "a change is late: %d stale switches, %d unacknowledged changes", staleCount, unacknowledgedCount)
 	}
 }
+
+// The load is twice what the links carry. While a link drops all of a master's probes and reports, it cannot be told from a stall.
+func TestSuddenLoadOnPacketLimitedLinksMovesFewAgents(t *testing.T) {
+	runInVirtualTime(t, func(directory string) {
+		w := newWorld(t, shape{voterCount: 3, nonVoterCount: 4}, intentSize{hypervisorCount: 240, networkCount: 2, portsPerNetwork: 240}, directory)
+		defer w.network.Close()
+		w.start()
+		w.startAgents()
+		time.Sleep(8 * time.Second) // The detector's estimate of the jitter settles.
+		for _, c := range w.controllers[3:] {
+			c.host.SetPacketRate(2800, 38*time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		go w.load.run(t.Context())
+		result := w.observe(4 * time.Second)
+		require.Less(t, result.moveCount, len(w.hypervisors)/10)
+		require.Less(t, result.maxDelay, deliveryBound)
+	})
+}
