@@ -78,6 +78,12 @@ func (srv *Server) GetMasterLags() (median, highest time.Duration) {
 	return load.MedianLag, load.MaxLag
 }
 
+// GetSaturation returns whether the controller lags because of its own work, and the part of its weight, from 0 to 1, that it serves. It takes no lock.
+func (srv *Server) GetSaturation() (isSaturated bool, share float64) {
+	load := srv.getLoad()
+	return load.IsSaturated, float64(load.Share) / saturation.FullShare
+}
+
 // recordScan requires Server.mutex.
 func (srv *Server) recordScan(now time.Time, unsentAge time.Duration) {
 	if len(srv.sessions) < minLoadSessionCount {
