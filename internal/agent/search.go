@@ -18,7 +18,7 @@ func (s *selector) search(fault *leaveReason) {
 			s.probeStandby(c)
 		}
 	}
-	isEnough := func(c *contact) bool { return s.isUsable(c) && !(c.status.IsSaturated && s.needsTransfer()) }
+	isEnough := func(c *contact) bool { return s.isUsable(c) && (!c.status.IsSaturated || !s.needsTransfer()) }
 	if s.findContact(isEnough) != nil && !s.awaitsFirstChoice() || s.defersDial() {
 		return
 	}
