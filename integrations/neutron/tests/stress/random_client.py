@@ -10,7 +10,7 @@ from testbed.hypervisor import PHYSICAL_NETWORK
 from testbed.neutron_server import ApiError, get_collection
 
 PROJECT_IDS = ["first-project", "second-project"]
-# A creation above its limit becomes a deletion.
+# A creation above its limit is skipped, or becomes a deletion.
 MAX_COUNTS = {
     "network": 6,
     "subnet": 10,
@@ -59,9 +59,9 @@ class RandomClient:
             self.migrate_port: 3,
             self.create_group: 1,
             self.create_rule: 3,
-            self.create_router: 1,
+            self.create_router: 2,
             self.update_router: 4,
-            self.add_interface: 5,
+            self.add_interface: 7,
             self.remove_interface: 1,
             self.update_router_port: 1,
             self.create_floating_ip: 2,
@@ -104,6 +104,8 @@ class RandomClient:
     def create_resources(self, kind, *bodies):
         known = self.state.resources[kind]
         if len(known) >= MAX_COUNTS[kind]:
+            if self.generator.random() < 0.5:
+                raise NoResourceError
             resource = self.draw_resource(kind)
             self.call_resource("DELETE", kind, resource)
             known.pop(resource["id"], None)
@@ -204,17 +206,21 @@ class RandomClient:
         )
 
     def migrate_port(self):
-        port, target = self.draw_resource("port"), self.choose(self.state.hosts)
-        source = self.call_resource("GET", "port", port)["port"]["binding:host_id"]
+        port = self.call_resource("GET", "port", self.draw_resource("port"))["port"]
+        source = port.get("binding:host_id")
+        if source not in self.state.hosts or port["device_owner"] != "compute:nova":
+            raise NoResourceError
+        target = inactive_host = self.choose([host for host in self.state.hosts if host != source])
         self.call_resource("POST", "port", port, "/bindings", {"binding": {"host": target}})
-        self.update_resource("port", port, {"binding:profile": {"migrating_to": target}})
-        is_aborted = not self.draw_flag()
-        if is_aborted:
-            self.update_resource("port", port, {"binding:profile": {}})
-        else:
-            self.call_resource("PUT", "port", port, f"/bindings/{target}/activate")
-        if host := target if is_aborted else source:
-            self.neutron.call_api("DELETE", f"ports/{port['id']}/bindings/{host}")
+        try:
+            self.update_resource("port", port, {"binding:profile": {"migrating_to": target}})
+            if self.draw_flag():
+                self.call_resource("PUT", "port", port, f"/bindings/{target}/activate")
+                inactive_host = source
+            else:
+                self.update_resource("port", port, {"binding:profile": {}})
+        finally:
+            self.neutron.call_api("DELETE", f"ports/{port['id']}/bindings/{inactive_host}")
 
     def create_group(self):
         self.create_resources("security_group", {"name": "random"})
@@ -249,8 +255,8 @@ class RandomClient:
         body = {f"{kind}_id": self.draw_resource(kind)["id"]}
         self.call_resource("PUT", "router", self.draw_resource("router"), "/add_router_interface", body)
 
-    def draw_router_port(self, router):
-        if not (ports := self.neutron.list_resources("port", device_id=router["id"])):
+    def draw_router_port(self, router, **filters):
+        if not (ports := self.neutron.list_resources("port", device_id=router["id"], **filters)):
             raise NoResourceError
         return self.choose(ports)
 
@@ -268,8 +274,13 @@ class RandomClient:
         self.create_resources("floatingip", {"floating_network_id": network["id"], "floating_ip_address": address})
 
     def update_floating_ip(self):
-        port_id = self.draw_resource("port")["id"] if self.draw_flag() else None
-        self.update_resource("floatingip", self.draw_resource("floatingip"), {"port_id": port_id})
+        floating_ip, fields = self.draw_resource("floatingip"), {"port_id": None}
+        if self.draw_flag():
+            interface = self.draw_router_port(self.draw_resource("router"), device_owner="network:router_interface")
+            port = self.choose(self.neutron.list_resources("port", network_id=interface["network_id"]) or [interface])
+            addresses = [fixed_ip["ip_address"] for fixed_ip in port["fixed_ips"] if "." in fixed_ip["ip_address"]]
+            fields = {"port_id": port["id"], "fixed_ip_address": self.choose(addresses or [None])}
+        self.update_resource("floatingip", floating_ip, fields)
 
     def change_bandwidth_rule(self):
         path = f"qos/policies/{self.choose(self.state.policy_ids)}/bandwidth_limit_rules"

@@ -140,7 +140,7 @@ def test_no_drift_under_random_requests_and_faults():
         for name, counts in sorted(state.outcomes.items()):
             print(name, dict(counts))
         # Neutron has races of its own, which end with status 500.
-        exceptions = cloud.neutron.list_log_lines(r" (ERROR|WARNING) .*(failed|Exception|Error)")
+        exceptions = cloud.neutron.list_log_lines(r" ERROR .*\[.*(failed|Cannot)")
         for line, count in Counter(re.sub(r"^.*?\] |[0-9a-f-]{36}|\d+", "", line)[:200] for line in exceptions).most_common(25):
             print(count, line)
     assert cloud.get_variable(tables.COMPARED_AT) == compared_at, "a full comparison would have hidden a lost change"
