@@ -1,8 +1,9 @@
 """Chooses the hypervisors of each router's gateway, without I/O."""
 
+import bisect
 import functools
 import hashlib
-import heapq
+import struct
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
@@ -11,7 +12,9 @@ from holdfast_neutron.client import JSON
 
 CANDIDATE_COUNT = 3
 LABEL = "gateway"
-HASH_MASK, HASH_MULTIPLIER = 2**64 - 1, 0x9E3779B97F4A7C15
+HASH_MASK = 2**64 - 1
+# With 21 probes, the busiest host is first for about 5% more routers than the average one.
+PROBE_FORMAT = struct.Struct(">21Q")
 
 
 class GatewayHost(NamedTuple):
@@ -48,8 +51,17 @@ def hash_id(text: str) -> int:
     return int.from_bytes(hashlib.blake2b(text.encode(), digest_size=8).digest(), "big")
 
 
-def choose_candidates(router_id: str, hypervisor_ids: Iterable[str]) -> list[str]:
-    """Uses rendezvous hashing, so adding or removing a hypervisor does not reorder the others."""
-    router_hash = hash_id(router_id)
-    scores = (((hash_id(host) ^ router_hash) * HASH_MULTIPLIER & HASH_MASK, host) for host in hypervisor_ids)
-    return [host for _, host in heapq.nlargest(CANDIDATE_COUNT, scores)]
+class HostRing:
+    """Multi-probe consistent hashing. A host's rank is its least distance from a router's probes, so others do not affect it."""
+
+    def __init__(self, hypervisor_ids: Iterable[str]) -> None:
+        self._points = sorted((hash_id(host), host) for host in hypervisor_ids)
+
+    def choose_candidates(self, router_id: str) -> list[str]:
+        points, distances = self._points, []
+        for probe in PROBE_FORMAT.unpack(hashlib.shake_128(router_id.encode()).digest(PROBE_FORMAT.size)):
+            start = bisect.bisect(points, (probe, ""))
+            for index in range(start, start + min(CANDIDATE_COUNT, len(points))):
+                position, host = points[index % len(points)]
+                distances.append(((position - probe) & HASH_MASK, host))
+        return list(dict.fromkeys(host for _, host in sorted(distances)))[:CANDIDATE_COUNT]

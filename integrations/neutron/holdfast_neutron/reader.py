@@ -16,7 +16,7 @@ from neutron_lib import constants
 from sqlalchemy.engine import Connection
 
 from holdfast_neutron import config, records
-from holdfast_neutron.gateway_hosts import choose_candidates
+from holdfast_neutron.gateway_hosts import HostRing
 from holdfast_neutron.tables import gateway_hosts, hypervisors
 
 TABLES = head.get_metadata().tables
@@ -211,10 +211,11 @@ def load_gateways(connection: Connection, ids: Collection[str]) -> dict[str, rec
         hosts[physical_network].append(hypervisor)
     for row in fetch_rows(connection, SUBNET_ROWS, {row.network_id for row in rows}):
         cidrs[row.network_id].append(row.cidr)
+    rings = {name: HostRing(hosts[name]) for name in {row[1] for row in rows}}
     result, gateways_by_port = {}, {}
     for router_id, physical_network, *values in rows:
         gateway = result[router_id] = gateways_by_port[values[0]] = records.Gateway(*values)
-        gateway.cidrs, gateway.hypervisors = cidrs[gateway.network_id], choose_candidates(router_id, hosts[physical_network])
+        gateway.cidrs, gateway.hypervisors = cidrs[gateway.network_id], rings[physical_network].choose_candidates(router_id)
     for port_id, ip_address in fetch_rows(connection, ALLOCATION_ROWS, gateways_by_port):
         gateways_by_port[port_id].ip_addresses.append(ip_address)
     return result

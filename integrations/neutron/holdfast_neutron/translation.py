@@ -342,7 +342,7 @@ def translate_router(router: records.Router) -> JSON:
             "snat_disabled": not router.enable_snat,
         }
     elif gateway:
-        routes = [route for route in routes if not is_host_address(route["next_hop"], list_gateway_prefixes(gateway))]
+        routes = [route for route in routes if not is_host_address(route["next_hop"], map(parse_prefix, gateway.cidrs))]
     return fields | {"interfaces": interfaces, "routes": routes}
 
 
@@ -362,18 +362,16 @@ def check_router_addresses(router: records.Router, routes: list[JSON]) -> None:
 
 def check_gateway_ips(addresses: list[str]) -> None:
     versions = [get_ip_version(address) for address in addresses]
-    if 6 in versions and 4 not in versions:
-        raise UnsupportedError("a gateway without an IPv4 address", f"external_fixed_ips has only {addresses[0]}")
     for version in (4, 6):
         of_version = [other for other in versions if other == version]
         check_count(f"external_fixed_ips of IPv{version}", of_version, MAX_GATEWAY_IPS_PER_VERSION)
 
 
 def list_gateway_prefixes(gateway: records.Gateway | None) -> list[Prefix]:
-    """A gateway without an IPv6 address reaches no IPv6 subnet."""
+    """A gateway reaches only the subnets with the IP version of one of its addresses."""
     if not gateway:
         return []
-    versions = {4, *map(get_ip_version, gateway.ip_addresses)}
+    versions = set(map(get_ip_version, gateway.ip_addresses))
     return [parse_prefix(cidr) for cidr in gateway.cidrs if get_ip_version(cidr) in versions]
 
 

@@ -71,25 +71,21 @@ def check_router_networks(router: records.Router, networks: Mapping[str, records
     for network in networks.values():
         if network.is_provider:
             raise UnsupportedError("router interfaces on flat and vlan networks", f"network {network.id} is one")
-    # A Holdfast router reaches all subnets of an attached network that have the IP version of one of its addresses there.
-    attached = {(interface.network_id, translation.get_ip_version(interface.ip_address)) for interface in router.interfaces}
-    prefixes = [
-        (translation.parse_prefix(subnet.cidr), network.id)
-        for network in networks.values()
-        for subnet in network.subnets
-        if (network.id, translation.get_ip_version(subnet.cidr)) in attached
+    attached = [
+        (translation.parse_prefix(subnet.cidr), interface)
+        for interface in router.interfaces
+        for subnet in networks[interface.network_id].subnets
+        if translation.is_within(translation.parse_prefix(interface.ip_address), translation.parse_prefix(subnet.cidr))
     ]
-    prefixes.sort(key=lambda pair: (translation.get_sort_key(pair[0]), pair[1]))
+    prefixes = sorted(
+        {(prefix, interface.network_id) for prefix, interface in attached},
+        key=lambda pair: (translation.get_sort_key(pair[0]), pair[1]),
+    )
     for (first, first_id), (second, second_id) in itertools.pairwise(prefixes):
         if first.overlaps(second):
             detail = f"{first} of network {first_id} overlaps {second} of network {second_id}"
-            raise UnsupportedError("overlapping subnets in the networks of one router", detail)
-    enabled = {
-        (interface.network_id, translation.get_ip_version(interface.ip_address))
-        for interface in router.interfaces
-        if interface.is_enabled
-    }
-    reachable_prefixes = [prefix for prefix, network_id in prefixes if (network_id, prefix.version) in enabled]
+            raise UnsupportedError("overlapping subnets on one router", detail)
+    reachable_prefixes = [prefix for prefix, interface in attached if interface.is_enabled]
     reachable_prefixes += translation.list_gateway_prefixes(router.gateway)
     for route in router.routes:
         if not translation.is_host_address(route.next_hop, reachable_prefixes):

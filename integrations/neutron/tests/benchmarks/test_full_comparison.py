@@ -1,9 +1,13 @@
 """./test.sh -s tests/benchmarks/test_full_comparison.py"""
 
+import gc
 import os
 import time
 
-from holdfast_neutron import tables
+import sqlalchemy as sa
+
+from holdfast_neutron import kinds, tables
+from holdfast_neutron.client import PAGE_SIZE
 from testbed.processes import wait_until
 from testbed.row_generator import HYPERVISOR_COUNT, RowGenerator
 
@@ -20,6 +24,18 @@ def run_timed_command(cloud, command):
     return duration
 
 
+def measure_reads(cloud):
+    gc.disable()
+    started_at = time.perf_counter()
+    with cloud.database.engine.begin() as connection:
+        for kind in kinds.KINDS.values():
+            ids = sorted(connection.execute(sa.select(kind.table.c.id)).scalars())
+            for start in range(0, len(ids), PAGE_SIZE):
+                kind.load_records(connection, ids[start : start + PAGE_SIZE])
+    gc.enable()
+    return time.perf_counter() - started_at
+
+
 def test_comparison_takes_under_a_minute(cloud):
     hypervisors = [
         {"id": f"host-{index}", "tunnel_ip": f"10.255.{index // 250}.{1 + index % 250}"} for index in range(HYPERVISOR_COUNT)
@@ -27,8 +43,11 @@ def test_comparison_takes_under_a_minute(cloud):
     cloud.cluster.client.apply_operations([{"put": {"hypervisor": hypervisor}} for hypervisor in hypervisors])
     wait_until("Neutron knows the hypervisors", lambda: cloud.count_rows(tables.hypervisors) >= HYPERVISOR_COUNT)
     generator = RowGenerator()
+    external_subnet = generator.add_subnet("operator", "172.16.0.0/16", "large")
+    for hypervisor in hypervisors:
+        generator.add_row(tables.gateway_hosts, physical_network="large", hypervisor=hypervisor["id"])
     for index in range(PROJECT_COUNT):
-        generator.add_project(f"project-{index}")
+        generator.add_project(f"project-{index}", external_subnet, 2 + 2 * index)
         if index % 1000 == 999 or index == PROJECT_COUNT - 1:
             generator.insert_rows(cloud.database.engine)
     cloud.database.analyze_tables()
@@ -39,4 +58,5 @@ def test_comparison_takes_under_a_minute(cloud):
     del operations
     run_timed_command(cloud, "repair")
     cloud.wait_until_idle()
+    print(f"Neutron's reads alone: {measure_reads(cloud):.1f} s")
     assert max(run_timed_command(cloud, "diff") for _ in range(3)) < 60

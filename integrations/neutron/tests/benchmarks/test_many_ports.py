@@ -42,29 +42,30 @@ def test_launch_and_changes_of_a_large_network(cloud):
     keys = [kinds.Key(name, row["id"]) for name, kind in kinds.KINDS.items() for row in generator.rows.get(kind.table, [])]
     generator.insert_rows(cloud.database.engine)
     cloud.database.analyze_tables()
-    network, initial_event_count = {"id": subnet[0]}, len(cloud.nova.events)
+    network = {"id": subnet[0]}
 
-    def measure_statuses(description, started_at, round_number):
+    def measure_statuses(description, started_at):
         def count_events():
-            return len(cloud.nova.events) - initial_event_count - round_number * PORT_COUNT
+            return sum(event["name"] != "network-changed" for event in cloud.nova.events)
 
         for percent in (50, 90, 100):
             expected_count = PORT_COUNT * percent // 100
             measure_until(f"{description}, {percent}% of Nova's events", started_at, lambda: count_events() >= expected_count)  # noqa: B023
         measure_until(f"{description}, empty queues", started_at, lambda: cloud.count_rows(tables.changes) == 0)
         assert count_events() == PORT_COUNT
+        cloud.nova.events.clear()
 
     started_at = time.perf_counter()
     with cloud.database.engine.begin() as connection:
         change_queue.add_keys(connection, change_queue.INTENT, keys)
-    measure_statuses("launch", started_at, 0)
+    measure_statuses("launch", started_at)
     assert cloud.count_rows(reader.ports, reader.ports.c.network_id == network["id"], reader.ports.c.status != "ACTIVE") == 0
 
     # These statuses change without a write of intent, as after the reboot of a host.
     with cloud.pause_worker(tables.STATUS_LEASE), cloud.database.engine.begin() as connection:
         connection.execute(reader.ports.update().where(reader.ports.c.network_id == network["id"]).values(status="DOWN"))
         change_queue.add_keys(connection, change_queue.STATUS, kinds.create_keys(kinds.PORT, port_ids))
-    measure_statuses("statuses alone", time.perf_counter(), 1)
+    measure_statuses("statuses alone", time.perf_counter())
 
     requests = {
         "a rule for the group": lambda: project.create_rule({"id": group_id}, protocol="icmp", remote_group_id=group_id),
@@ -80,5 +81,5 @@ def test_launch_and_changes_of_a_large_network(cloud):
     started_at = time.perf_counter()
     cloud.neutron.update_resource("network", network, admin_state_up=False)
     print(f"disabling the network, response: {time.perf_counter() - started_at:.2f} s")
-    measure_statuses("disabling the network", started_at, 2)
+    measure_statuses("disabling the network", started_at)
     cloud.assert_no_drift()

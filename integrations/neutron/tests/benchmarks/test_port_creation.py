@@ -3,22 +3,36 @@
 import statistics
 import time
 
+import pytest
+
 from testbed.cloud import Project
 from testbed.hypervisor import Guest
 from testbed.neutron_server import NeutronServer
 
-ROUND_COUNT, PORTS_PER_ROUND = 5, 60
+ROUND_COUNT = 5
 
 
-def measure_creations(cloud, neutron):
-    project = Project(cloud)
-    project.neutron = neutron
-    subnet, durations = project.create_subnet("10.0.0.0/22"), []
-    for _ in range(PORTS_PER_ROUND):
-        started_at = time.perf_counter()
-        project.create_port(subnet)
-        durations.append(1000 * (time.perf_counter() - started_at))
-    cloud.wait_until_idle()
+@pytest.fixture(scope="module")
+def servers(cloud):
+    baseline = NeutronServer(cloud.database, cloud.cluster, api_port=9697, has_driver=False)
+    baseline.wait_until_listening()
+    return {"driver": cloud.neutron, "no driver": baseline}
+
+
+def measure_round(cloud, servers, ports_per_request, request_count):
+    """The servers take turns with each request, so that other load on the machine affects both alike."""
+    bodies, durations = {}, {name: [] for name in servers}
+    for name in servers:
+        project = Project(cloud)
+        port = {"project_id": project.id, "network_id": project.create_subnet("10.0.0.0/22")["network_id"]}
+        bodies[name] = {"port": port} if ports_per_request == 1 else {"ports": [port] * ports_per_request}
+    for _ in range(request_count):
+        for name, neutron in servers.items():
+            # The driver's background work must not delay the request of the other server.
+            cloud.wait_until_idle()
+            started_at = time.perf_counter()
+            neutron.call_api("POST", "ports", bodies[name])
+            durations[name].append(1000 * (time.perf_counter() - started_at))
     return durations
 
 
@@ -26,20 +40,14 @@ def format_durations(durations):
     return f"median {statistics.median(durations):.1f} ms, mean {statistics.mean(durations):.1f} ms, max {max(durations):.0f} ms"
 
 
-def test_driver_adds_at_most_a_tenth(cloud):
-    servers = {
-        "driver": cloud.neutron,
-        "no driver": NeutronServer(cloud.database, cloud.cluster, api_port=9697, has_driver=False),
-    }
-    servers["no driver"].wait_until_listening()
+@pytest.mark.parametrize(("ports_per_request", "request_count"), [(1, 30), (20, 3)])
+def test_driver_adds_at_most_a_tenth(cloud, servers, ports_per_request, request_count):
     durations = {name: [] for name in servers}
-    for neutron in servers.values():
-        measure_creations(cloud, neutron)
+    measure_round(cloud, servers, ports_per_request, request_count // 3)
     for _ in range(ROUND_COUNT):
-        for name, neutron in servers.items():
-            round_durations = measure_creations(cloud, neutron)
+        for name, round_durations in measure_round(cloud, servers, ports_per_request, request_count).items():
             durations[name] += round_durations
-            print(f"{name}: {format_durations(round_durations)}")
+            print(f"{ports_per_request} per request, {name}: {format_durations(round_durations)}")
     ratio = statistics.median(durations["driver"]) / statistics.median(durations["no driver"])
     print(*(f"all, {name}: {format_durations(values)}" for name, values in durations.items()), f"ratio {ratio:.3f}", sep="\n")
     assert ratio <= 1.1

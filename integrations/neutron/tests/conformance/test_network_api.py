@@ -130,7 +130,7 @@ def test_no_drift_after_tempest():
     cloud.wait_until_idle()
     initial_version = int(cloud.get_variable(tables.FENCE_VERSION))
     regex = os.environ.get("TEMPEST_REGEX", r"^tempest\.api\.network")
-    command = ["tempest", "run", "--config-file", "tempest.conf", "--regex", regex, "--concurrency", "2"]
+    command = ["tempest", "run", "--config-file", "tempest.conf", "--regex", regex, "--concurrency", "4"]
     # Tempest reports its own failures. Those of unsupported features are expected.
     subprocess.run(command, cwd=directory, env=os.environ | {"PYTHON": sys.executable}, check=False)
     assert int(cloud.get_variable(tables.FENCE_VERSION)) > initial_version, "Tempest has changed nothing"

@@ -52,3 +52,9 @@ def test_gateway_gets_the_address_of_a_new_subnet(cloud: Cloud, neutron: Neutron
     project.create_subnet("2001:db8:100::/64", network, gateway_ip="fe80::1", ip_version=6, ipv6_address_mode="slaac")
     cloud.assert_no_drift()
     assert [":" in ip for ip in sorted(cloud.cluster.find_resource("router", router["id"])["gateway"]["ips"])] == [False, True]
+
+    [ipv6_subnet] = neutron.list_resources("subnet", network_id=network["id"], ip_version=6)
+    gateway = {"network_id": network["id"], "external_fixed_ips": [{"subnet_id": ipv6_subnet["id"]}]}
+    neutron.update_resource("router", router, external_gateway_info=gateway)
+    cloud.assert_no_drift()
+    assert [":" in ip for ip in cloud.cluster.find_resource("router", router["id"])["gateway"]["ips"]] == [True]

@@ -75,7 +75,8 @@ def test_unsupported_routers(cloud, neutron, project):
     assert_refused("flat and vlan", project.add_interface, router, subnet_id=vlan_subnet["id"])
     assert neutron.list_resources("port", network_id=vlan_subnet["network_id"]) == []
     project.add_interface(router, subnet_id=project.create_subnet("10.0.4.0/24")["id"])
-    assert_refused("overlapping", project.create_subnet, "10.0.4.0/25", {"id": subnet["network_id"]}, enable_dhcp=False)
+    # It overlaps the last subnet, but has no interface.
+    project.create_subnet("10.0.4.0/25", {"id": subnet["network_id"]}, enable_dhcp=False)
 
     routes = [{"destination": "10.9.0.0/16", "nexthop": next_hop} for next_hop in ("10.0.1.5", "10.0.1.6")]
     assert_refused("several next hops", neutron.update_resource, "router", router, routes=routes)
@@ -131,16 +132,15 @@ def test_unsupported_floating_ips(cloud, neutron, project):
 
 
 def test_concurrent_requests_cannot_break_a_rule_together(cloud, project):
-    router, networks = project.create_resource("router"), [project.create_resource("network") for _ in range(2)]
-    for index, network in enumerate(networks):
-        project.add_interface(router, subnet_id=project.create_subnet(f"10.0.{index}.0/24", network)["id"])
+    subnet = project.create_subnet("10.0.1.0/24")
+    attachments = [(project.create_resource("router"), project.create_port(subnet)) for _ in range(2)]
     # Both requests take their snapshots before either commits.
     with ThreadPoolExecutor() as executor, cloud.database.engine.begin() as connection:
-        lock_names(connection, [router["id"]])
-        requests = [executor.submit(project.create_subnet, "10.0.9.0/24", network) for network in networks]
+        lock_names(connection, [subnet["network_id"]])
+        requests = [executor.submit(project.add_interface, router, port_id=port["id"]) for router, port in attachments]
         cloud.database.wait_for_lock_waits(2)
     [error] = [request.exception() for request in requests if request.exception()]
-    assert "overlapping subnets" in str(error)
+    assert "several routers" in str(error)
 
 
 def test_every_update_reaches_holdfast(cloud, neutron, project):

@@ -50,10 +50,13 @@ class RowGenerator:
         self.add_row(reader.port_security, port_id=port_id, port_security_enabled=bool(host))
         return port_id
 
-    def add_subnet(self, project_id, cidr):
+    def add_subnet(self, project_id, cidr, physical_network=None):
         prefix = ipaddress.ip_network(cidr)
         network_id = self.add_resource(reader.networks, project_id=project_id, status="ACTIVE", admin_state_up=True, mtu=1450)
-        self.add_resource(reader.segments, network_id=network_id, network_type="geneve")
+        network_type = "flat" if physical_network else "geneve"
+        self.add_resource(reader.segments, network_id=network_id, network_type=network_type, physical_network=physical_network)
+        if physical_network:
+            self.add_row(reader.external_networks, network_id=network_id)
         options = {"ip_version": 4, "cidr": cidr, "gateway_ip": str(prefix[1]), "enable_dhcp": True}
         subnet_id = self.add_resource(reader.subnets, project_id=project_id, network_id=network_id, **options)
         self.add_row(reader.name_servers, subnet_id=subnet_id, address="192.0.2.53")
@@ -67,18 +70,34 @@ class RowGenerator:
             self.add_resource(reader.rules, security_group_id=group_id, direction="ingress", ethertype="IPv4", **ports, **remote)
         return group_id
 
-    def add_project(self, project_id):
+    def add_project(self, project_id, external_subnet, external_host_number):
+        """Its gateway and its floating IP get external_host_number and the next one."""
         subnets = [self.add_subnet(project_id, f"10.0.{index}.0/24") for index in range(NETWORKS_PER_PROJECT)]
         group_ids = [self.add_group(project_id) for _ in range(GROUPS_PER_PROJECT)]
-        router_id = self.add_resource(reader.routers, project_id=project_id, status="ACTIVE", admin_state_up=True)
+        gateway_port_id = self.add_port("", external_subnet, external_host_number, "network:router_gateway")
+        router_id = self.add_resource(
+            reader.routers, project_id=project_id, status="ACTIVE", admin_state_up=True, gw_port_id=gateway_port_id
+        )
         for subnet in subnets:
             port_id = self.add_port(project_id, subnet, 1, "network:router_interface")
             self.add_row(reader.router_ports, router_id=router_id, port_id=port_id)
         for index in range(PORTS_PER_PROJECT):
             host = f"host-{self.generator.randrange(HYPERVISOR_COUNT)}"
-            port_id = self.add_port(project_id, self.generator.choice(subnets), 10 + index, "compute:nova", host)
+            subnet = self.generator.choice(subnets)
+            port_id = self.add_port(project_id, subnet, 10 + index, "compute:nova", host)
             for group_id in group_ids[: 1 + index % 2]:
                 self.add_row(reader.memberships, port_id=port_id, security_group_id=group_id)
+        self.add_resource(
+            reader.floating_ips,
+            project_id=project_id,
+            floating_network_id=external_subnet[0],
+            floating_ip_address=str(external_subnet[2][external_host_number + 1]),
+            floating_port_id=self.add_port("", external_subnet, external_host_number + 1, "network:floatingip"),
+            fixed_port_id=port_id,
+            fixed_ip_address=str(subnet[2][10 + index]),
+            router_id=router_id,
+            status="DOWN",
+        )
 
     def insert_rows(self, engine):
         with engine.begin() as connection:

@@ -3,7 +3,7 @@ import collections
 import pytest
 
 from holdfast_neutron.client import JSON
-from holdfast_neutron.gateway_hosts import GatewayHost, choose_candidates, select_hosts
+from holdfast_neutron.gateway_hosts import GatewayHost, HostRing, select_hosts
 
 MAPPED = {"reported_tunnel_ip": "192.0.2.20", "reported_physical_networks": ["internet"]}
 ROUTER_IDS = [f"router-{index}" for index in range(2000)]
@@ -29,6 +29,10 @@ def test_eligible_hosts(labels: list[str | None], agents: list[JSON], expected: 
     agents = [agent | {"hypervisor": f"hv-{index}"} for index, agent in enumerate(agents)]
     hosts = select_hosts(hypervisors, agents, [GatewayHost("internet", "hv-0"), GatewayHost("internet", "deleted")])
     assert {host.hypervisor for host in hosts if host.physical_network == "internet"} == {f"hv-{index}" for index in expected}
+
+
+def choose_candidates(router_id, hosts):
+    return HostRing(hosts).choose_candidates(router_id)
 
 
 def test_gateways_are_spread_evenly() -> None:
