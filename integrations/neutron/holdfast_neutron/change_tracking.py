@@ -62,7 +62,7 @@ SOURCES = {
     reader.subnet_routes: Source(SUBNET, "subnet_id"),
     reader.ports: Source(PORT, "id"),
     reader.allocations: Source(PORT, "port_id", is_deletion_validated=True),
-    reader.pairs: Source(PORT, "port_id"),
+    reader.pairs: Source(PORT, "port_id", access_owner=(PORT, "port_id")),
     reader.port_security: Source(PORT, "port_id", access_owner=(PORT, "port_id")),
     reader.memberships: Source(PORT, "port_id", access_owner=(PORT, "port_id")),
     reader.bindings: Source(PORT, "port_id", is_validated=False),
@@ -91,6 +91,7 @@ class TransactionChanges:
     unbound_port_ids: set[str] = field(default_factory=set)
     # The addresses of the deleted pairs, whose floating IPs may have lost their last port.
     released_addresses: set[str] = field(default_factory=set)
+    deleted_port_network_ids: set[str] = field(default_factory=set)
 
 
 def install_hooks() -> None:
@@ -128,6 +129,8 @@ def record_flushed_rows(session: Session, _flush_context: Any) -> None:
         record_row(row, source, key, is_deleted=True)
         if source.id_column == "id":
             get_changes(session).deleted.add(key)
+        if row.__table__ is reader.ports:
+            get_changes(session).deleted_port_network_ids.add(row.network_id)
         elif row.__table__ is reader.pairs:
             get_changes(session).released_addresses.add(str(row.ip_address).removesuffix("/32"))
     for row, source, key in iterate_tracked_rows(session.dirty):
@@ -181,8 +184,10 @@ def submit_changes(session: Session) -> None:
     changed |= create_keys(
         FLOATING_IP, reader.fetch_ids(connection, reader.FLOATING_IPS_OF_NETWORKS, changes.toggled_network_ids)
     )
-    floating_ip_ids = reader.fetch_ids(connection, reader.FLOATING_IPS_OF_ADDRESSES, changes.released_addresses)
-    changes.status_changed |= create_keys(FLOATING_IP, floating_ip_ids)
+    if changes.released_addresses:
+        network_ids = changes.deleted_port_network_ids | reader.fetch_ids(connection, reader.NETWORKS_OF_PORTS, changed_ids[PORT])
+        statement = reader.FLOATING_IPS_OF_ADDRESSES.where(reader.ports.c.network_id.in_(network_ids))
+        changes.status_changed |= create_keys(FLOATING_IP, reader.fetch_ids(connection, statement, changes.released_addresses))
     change_queue.add_keys(connection, change_queue.INTENT, changed)
     change_queue.add_keys(connection, change_queue.STATUS, changes.status_changed - changed)
 

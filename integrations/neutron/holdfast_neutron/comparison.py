@@ -4,7 +4,6 @@ import time
 import uuid
 from collections.abc import Collection, Iterator, Mapping
 
-import sqlalchemy as sa
 from oslo_log import log
 from sqlalchemy.engine import Connection
 
@@ -27,7 +26,7 @@ def find_differences(deployment: Deployment) -> Iterator[Difference]:
 def iterate_pages(deployment: Deployment, kind: str) -> Iterator[Mapping[str, JSON | None]]:
     """Yields each ID that Neutron has, or owns in Holdfast, with Holdfast's resource."""
     with deployment.engine.begin() as connection:
-        unlisted_ids = set(connection.execute(sa.select(kinds.KINDS[kind].table.c.id)).scalars())
+        unlisted_ids = kinds.list_ids(connection, kind)
     for page in deployment.client.list_pages(kind):
         resources = {
             resource[kind]["id"]: resource

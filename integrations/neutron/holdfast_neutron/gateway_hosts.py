@@ -4,6 +4,7 @@ import bisect
 import functools
 import hashlib
 import struct
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
@@ -65,3 +66,16 @@ class HostRing:
                 position, host = points[index % len(points)]
                 distances.append(((position - probe) & HASH_MASK, host))
         return list(dict.fromkeys(host for _, host in sorted(distances)))[:CANDIDATE_COUNT]
+
+
+def find_affected_routers(routers: Iterable[tuple[str, str]], before: set[GatewayHost], after: set[GatewayHost]) -> set[str]:
+    """Returns the IDs of those whose candidates differ. routers has the ID and the physical network of each."""
+    changed, router_ids = before ^ after, set()
+    names = {host.physical_network for host in changed}
+    rings = {name: HostRing(host.hypervisor for host in before | after if host.physical_network == name) for name in names}
+    for router_id, name in routers:
+        if name in rings and any(GatewayHost(name, host) in changed for host in rings[name].choose_candidates(router_id)):
+            router_ids.add(router_id)
+        # Neutron's threads are cooperative, and 20,000 routers take two seconds.
+        time.sleep(0)
+    return router_ids

@@ -7,6 +7,7 @@ from holdfast_neutron import change_queue, gateway_hosts, kinds, reader, tables
 from holdfast_neutron.client import JSON, RejectedError
 from holdfast_neutron.deployment import Deployment
 from holdfast_neutron.difference import is_owned
+from holdfast_neutron.gateway_hosts import GatewayHost
 
 LOG = log.getLogger(__name__)
 HYPERVISOR = "hypervisor"
@@ -68,14 +69,27 @@ class HypervisorRegistrar:
             change_queue.add_keys(connection, change_queue.INTENT, kinds.create_keys(kinds.PORT, port_ids))
 
     def _store_gateway_hosts(self, hypervisors: dict[str, JSON], agents: list[JSON]) -> None:
-        table = tables.gateway_hosts
-        with self._deployment.engine.begin() as connection:
-            stored = {gateway_hosts.GatewayHost(*row) for row in connection.execute(sa.select(table))}
-            hosts = gateway_hosts.select_hosts(hypervisors, agents, stored)
+        table, engine = tables.gateway_hosts, self._deployment.engine
+        with engine.begin() as connection:
+            stored = {GatewayHost(*row) for row in connection.execute(sa.select(table))}
+        hosts = gateway_hosts.select_hosts(hypervisors, agents, stored)
+        if hosts == stored:
+            return
+        routers = self._list_routers(stored ^ hosts)
+        router_ids = gateway_hosts.find_affected_routers(routers, stored, hosts)
+        with engine.begin() as connection:
             if removed := stored - hosts:
                 connection.execute(table.delete().where(sa.tuple_(*table.c).in_([tuple(host) for host in removed])))
             if added := hosts - stored:
                 connection.execute(table.insert(), [host._asdict() for host in added])
-            names = {host.physical_network for host in removed | added}
-            router_ids = reader.fetch_ids(connection, reader.GATEWAY_ROUTERS_OF_PHYSICAL_NETWORKS, names)
             change_queue.add_keys(connection, change_queue.INTENT, kinds.create_keys(kinds.ROUTER, router_ids))
+        # A gateway that was set meanwhile may have been written with the former hosts.
+        late_ids = {router_id for router_id, _ in self._list_routers(stored ^ hosts) - routers}
+        with tables.connect_without_transaction(engine) as connection:
+            change_queue.add_keys(connection, change_queue.INTENT, kinds.create_keys(kinds.ROUTER, late_ids))
+
+    def _list_routers(self, hosts: set[GatewayHost]) -> set[tuple[str, str]]:
+        """Returns the ID and the physical network of each router with a gateway in a physical network of hosts."""
+        names = {host.physical_network for host in hosts}
+        with self._deployment.engine.begin() as connection:
+            return {(row[0], row[1]) for row in reader.fetch_rows(connection, reader.GATEWAY_ROUTERS_OF_PHYSICAL_NETWORKS, names)}

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, NamedTuple
 
+import sqlalchemy as sa
 from sqlalchemy.engine import Connection
 
 from holdfast_neutron import reader, translation
@@ -22,6 +23,8 @@ class Kind(NamedTuple):
     table: Any
     load_records: Callable[[Connection, Collection[str]], Mapping[str, Any]]
     translate_record: Callable[[Any], JSON | None]
+    # A row that fails these conditions has no resource.
+    conditions: tuple[Any, ...] = ()
 
 
 # A kind refers only to earlier ones.
@@ -30,7 +33,12 @@ KINDS = {
     SECURITY_GROUP: Kind(reader.groups, reader.load_security_groups, translation.translate_security_group),
     SECURITY_RULE: Kind(reader.rules, reader.load_security_rules, translation.translate_security_rule),
     ROUTER: Kind(reader.routers, reader.load_routers, translation.translate_router),
-    PORT: Kind(reader.ports, reader.load_ports, translation.translate_port),
+    PORT: Kind(
+        reader.ports,
+        reader.load_ports,
+        translation.translate_port,
+        (reader.ports.c.device_owner.notin_(translation.ROUTING_DEVICE_OWNERS),),
+    ),
     FLOATING_IP: Kind(reader.floating_ips, reader.load_floating_ips, translation.translate_floating_ip),
 }
 KINDS_WITH_STATUS = frozenset({NETWORK, ROUTER, PORT, FLOATING_IP})
@@ -45,6 +53,10 @@ def group_ids(keys: Iterable[Key]) -> defaultdict[str, set[str]]:
 
 def create_keys(kind: str, ids: Iterable[str]) -> set[Key]:
     return {Key(kind, resource_id) for resource_id in ids}
+
+
+def list_ids(connection: Connection, kind: str) -> set[str]:
+    return set(connection.execute(sa.select(KINDS[kind].table.c.id).where(*KINDS[kind].conditions)).scalars())
 
 
 def load_records(connection: Connection, keys: Iterable[Key]) -> dict[Key, Any]:

@@ -235,6 +235,12 @@ def load_routers(connection: Connection, ids: Collection[str]) -> dict[str, reco
     return result
 
 
+def match_allocation(table: Any, port_id: Any, ip_address: Any) -> Any:
+    """The function keeps MariaDB from searching by the address, which thousands of projects can have."""
+    return sa.and_(table.c.port_id == port_id, sa.func.lower(table.c.ip_address) == ip_address)
+
+
+IS_FIXED_ALLOCATION = match_allocation(allocations, floating_ips.c.fixed_port_id, floating_ips.c.fixed_ip_address)
 floating_ports, floating_allocations = ports.alias(), allocations.alias()
 FLOATING_IP_ROWS = (
     select_columns(floating_ips, "id status floating_network_id floating_ip_address")
@@ -246,43 +252,28 @@ FLOATING_IP_ROWS = (
         sa.and_(floating_allocations.c.port_id.isnot(None), floating_ports.c.device_owner == constants.DEVICE_OWNER_FLOATINGIP)
     )
     # Neutron keeps the association if an update removes the fixed IP from the port.
-    .outerjoin_from(
-        floating_ips,
-        allocations,
-        sa.and_(
-            allocations.c.port_id == floating_ips.c.fixed_port_id, allocations.c.ip_address == floating_ips.c.fixed_ip_address
-        ),
-    )
+    .outerjoin_from(floating_ips, allocations, IS_FIXED_ALLOCATION)
     .outerjoin(ports, ports.c.id == allocations.c.port_id)
     .outerjoin(routers, routers.c.id == floating_ips.c.router_id)
     .join(floating_ports, floating_ports.c.id == floating_ips.c.floating_port_id)
     .join(networks, networks.c.id == floating_ports.c.network_id)
     .outerjoin(segments, segments.c.network_id == networks.c.id)
     .outerjoin(
-        floating_allocations,
-        sa.and_(
-            floating_allocations.c.port_id == floating_ports.c.id,
-            floating_allocations.c.ip_address == floating_ips.c.floating_ip_address,
-        ),
+        floating_allocations, match_allocation(floating_allocations, floating_ports.c.id, floating_ips.c.floating_ip_address)
     )
     .where(floating_ips.c.id.in_(IDS))
 )
 # Each port with a /32 pair, and the floating IPs on that address of its network.
 PAIRS_WITH_FLOATING_IPS = (
     pairs.join(ports)
+    .join(subnets, subnets.c.network_id == ports.c.network_id)
     .join(
         allocations,
         sa.and_(
-            allocations.c.network_id == ports.c.network_id,
-            allocations.c.ip_address == sa.func.replace(pairs.c.ip_address, "/32", ""),
+            allocations.c.subnet_id == subnets.c.id, allocations.c.ip_address == sa.func.replace(pairs.c.ip_address, "/32", "")
         ),
     )
-    .join(
-        floating_ips,
-        sa.and_(
-            floating_ips.c.fixed_port_id == allocations.c.port_id, floating_ips.c.fixed_ip_address == allocations.c.ip_address
-        ),
-    )
+    .join(floating_ips, IS_FIXED_ALLOCATION)
 )
 ACTIVE_VIRTUAL_FLOATING_IPS = (
     sa.select(floating_ips.c.id)
@@ -324,10 +315,15 @@ OUTSIDE_ADDRESSES = (
     .where(allocations.c.ip_address.in_(IDS), ports.c.device_owner.in_(records.OUTSIDE_DEVICE_OWNERS))
 )
 FLOATING_IPS_OF_PAIRS = sa.select(floating_ips.c.id).select_from(PAIRS_WITH_FLOATING_IPS).where(ports.c.id.in_(IDS))
-FLOATING_IPS_OF_ADDRESSES = sa.select(floating_ips.c.id).where(floating_ips.c.fixed_ip_address.in_(IDS))
+FLOATING_IPS_OF_ADDRESSES = (
+    sa.select(floating_ips.c.id)
+    .join(ports, ports.c.id == floating_ips.c.fixed_port_id)
+    .where(floating_ips.c.fixed_ip_address.in_(IDS))
+)
+NETWORKS_OF_PORTS = sa.select(ports.c.network_id).where(ports.c.id.in_(IDS))
 GATEWAY_ROUTERS_OF_NETWORKS = sa.select(routers.c.id).select_from(GATEWAY_PORTS).where(ports.c.network_id.in_(IDS))
 GATEWAY_ROUTERS_OF_PHYSICAL_NETWORKS = (
-    sa.select(routers.c.id)
+    sa.select(routers.c.id, segments.c.physical_network)
     .select_from(GATEWAY_PORTS.join(segments, segments.c.network_id == ports.c.network_id))
     .where(segments.c.physical_network.in_(IDS))
 )

@@ -5,6 +5,7 @@ cannot enforce it. The same call rejects an API request before its commit and co
 intent afterwards, so supporting a feature means replacing its `raise` by its fields.
 """
 
+import functools
 import ipaddress
 import re
 from collections.abc import Iterable, Sized
@@ -26,6 +27,8 @@ MAX_ADVERTISED_SUBNETS = 16
 MAX_DNS_SERVERS = 8
 MAX_HOST_ROUTES = 24
 MAX_ROUTE_BYTES = 360
+# The translation of one network parses each of its prefixes several times.
+PREFIX_CACHE_SIZE = 1024
 MAX_KBPS, MAX_BURST_KBIT = 1_000_000_000, 4_000_000
 # As the nexthop of a host route, this puts its destination on the link.
 ON_LINK = "0.0.0.0"
@@ -46,6 +49,7 @@ def get_tenant(project_id: str | None) -> str:
     return project_id or DEFAULT_TENANT
 
 
+@functools.lru_cache(maxsize=PREFIX_CACHE_SIZE)
 def parse_prefix(text: str) -> Prefix:
     """Clears the host bits, which Neutron stores and ignores."""
     return ipaddress.ip_network(text, strict=False)

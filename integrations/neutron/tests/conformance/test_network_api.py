@@ -1,6 +1,6 @@
 """Runs tempest.api.network, which sees only Neutron's database, and compares that with Holdfast.
 
-It needs Debian's tempest and python3-keystone, and is not part of CI: ./test.sh -s tests/conformance
+It needs Debian's tempest and python3-keystone, and is not part of CI: ./test.sh -s tests/conformance/test_network_api.py
 """
 
 import json

@@ -154,6 +154,7 @@ def test_outcomes_without_a_majority(cloud, neutron, project):
         for request in (
             lambda: project.create_rule(group),
             lambda: neutron.update_resource("port", running.port, security_groups=[]),
+            lambda: neutron.update_resource("port", running.port, allowed_address_pairs=[{"ip_address": "10.0.1.99"}]),
         ):
             with pytest.raises(ApiError, match=r"503.*Holdfast accepts no writes"):
                 request()

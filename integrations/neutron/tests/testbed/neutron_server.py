@@ -41,15 +41,12 @@ CONFIGURATION = """
 bind_host = 127.0.0.1
 bind_port = {api_port}
 auth_strategy = {auth_strategy}
-core_plugin = ml2
-service_plugins = {service_plugins}
 api_paste_config = {directory}/api-paste.ini
 state_path = {directory}
 transport_url = fake:/
-api_workers = {api_worker_count}
+api_workers = 2
 rpc_workers = 0
 rpc_state_report_workers = 0
-dhcp_agent_notification = false
 send_events_interval = 0
 [nova]
 auth_type = none
@@ -58,6 +55,15 @@ endpoint = http://127.0.0.1:{nova_port}/v2.1
 connection = {database_url}
 [oslo_concurrency]
 lock_path = {directory}/locks
+[holdfast]
+datapath_type = netdev
+metadata_address = {metadata_address}
+"""
+DRIVER_CONFIGURATION = """
+[DEFAULT]
+core_plugin = ml2
+service_plugins = {service_plugins}
+dhcp_agent_notification = false
 [ml2]
 type_drivers = geneve,flat,vlan
 tenant_network_types = geneve
@@ -76,9 +82,7 @@ endpoints = {endpoints}
 ca_file = {files[0]}
 certificate_file = {files[1]}
 key_file = {files[2]}
-datapath_type = netdev
 metadata = true
-metadata_address = {metadata_address}
 """
 
 
@@ -89,20 +93,21 @@ class ApiError(Exception):
 
 
 class NeutronServer:
-    def __init__(self, database, cluster, *, api_port=9696, has_driver=True, api_worker_count=2, keystone_section=""):
+    def __init__(
+        self, database, cluster, *, api_port=9696, has_driver=True, keystone_section="", driver_configuration=DRIVER_CONFIGURATION
+    ):
         self.name = f"neutron-{api_port}"
         self.api_port, directory = api_port, get_directory(self.name)
         self.config_file = directory / "neutron.conf"
         authentication = "token token_context" if keystone_section else "administrator"
         (directory / "api-paste.ini").write_text(PIPELINE.format(authentication=authentication))
-        configuration = CONFIGURATION.format(
+        configuration = (CONFIGURATION + driver_configuration).format(
             api_port=api_port,
             auth_strategy="keystone" if keystone_section else "noauth",
             service_plugins="holdfast-router,qos" if has_driver else "router,qos",
             metadata_address=METADATA_ADDRESS,
             mechanism_drivers="holdfast" if has_driver else "",
             directory=directory,
-            api_worker_count=api_worker_count,
             nova_port=NOVA_PORT,
             database_url=database.url,
             physical_network=PHYSICAL_NETWORK,

@@ -3,7 +3,7 @@ import collections
 import pytest
 
 from holdfast_neutron.client import JSON
-from holdfast_neutron.gateway_hosts import GatewayHost, HostRing, select_hosts
+from holdfast_neutron.gateway_hosts import GatewayHost, HostRing, find_affected_routers, select_hosts
 
 MAPPED = {"reported_tunnel_ip": "192.0.2.20", "reported_physical_networks": ["internet"]}
 ROUTER_IDS = [f"router-{index}" for index in range(2000)]
@@ -46,3 +46,14 @@ def test_removing_a_host_keeps_the_order_of_the_others() -> None:
     for router_id in ROUTER_IDS:
         remaining = [host for host in choose_candidates(router_id, hosts) if host != "hv-0"]
         assert choose_candidates(router_id, reversed(hosts[1:]))[: len(remaining)] == remaining
+
+
+def test_only_routers_with_other_candidates_are_affected() -> None:
+    before, after = ([f"hv-{index}" for index in range(start, start + 30)] for start in (0, 1))
+    expected = {
+        router_id for router_id in ROUTER_IDS if choose_candidates(router_id, before) != choose_candidates(router_id, after)
+    }
+    routers = [(router_id, "internet") for router_id in ROUTER_IDS] + [("elsewhere", "storage")]
+    hosts = ({GatewayHost("internet", name) for name in names} for names in (before, after))
+    assert find_affected_routers(routers, *hosts) == expected
+    assert 0 < len(expected) < len(ROUTER_IDS) / 3
