@@ -12,7 +12,7 @@ const minBatchDuration, maxBatchDuration = time.Millisecond, 4 * time.Millisecon
 // priorityMutex lets the apply loop and the sender overtake the connections' goroutines, of which
 // hundreds wait at once when a fleet returns. Each level admits one waiter to the next.
 type priorityMutex struct {
-	ordinary, turn, held sync.Mutex
+	ordinary, held sync.Mutex
 
 	queueMutex sync.Mutex
 	// queue has the calls of Run that have not finished. A goroutine serves it while it is not empty.
@@ -75,12 +75,8 @@ func (m *priorityMutex) Lock() {
 	m.LockWithPriority()
 }
 
-// LockWithPriority competes with at most one caller of Lock. It follows the caller that is next: sync.Mutex
-// alone promises no order, so a holder that releases and acquires it again could starve the others.
-func (m *priorityMutex) LockWithPriority() {
-	m.turn.Lock()
-	defer m.turn.Unlock()
-	m.held.Lock()
-}
+// LockWithPriority competes with at most one caller of Lock. It takes a free mutex even if others wait, and sync.Mutex
+// bounds that by about a millisecond. A strict order would leave the mutex unused during each wake-up. See journal/lock-convoy.md.
+func (m *priorityMutex) LockWithPriority() { m.held.Lock() }
 
 func (m *priorityMutex) Unlock() { m.held.Unlock() }
