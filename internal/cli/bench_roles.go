@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/bench/benchfleet"
 	"github.com/nalora-cloud/holdfast/internal/bench/topology"
+	"github.com/nalora-cloud/holdfast/internal/controller/logbuffer"
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 )
 
@@ -76,6 +78,10 @@ func newBenchFleetCommand() *cobra.Command {
 		if err := startFloorRole(cluster, index); err != nil {
 			return err
 		}
+		// A thousand agents log a failover at once, and would wait for each other's writes.
+		logWriter := logbuffer.NewWriter(command.ErrOrStderr())
+		defer logWriter.Close()
+		slog.SetDefault(slog.New(slog.NewTextHandler(logWriter, nil)))
 		return benchfleet.Serve(command.Context(), cluster, index)
 	})
 	return command
