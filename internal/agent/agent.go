@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -142,6 +143,8 @@ type Agent struct {
 	expectedEpoch     uint64
 	needsFullSnapshot bool
 	lastMaster        string
+	// wasLossFree is set from the end of a session that received datagrams and lost none, until the next sweep.
+	wasLossFree atomic.Bool
 
 	statusMutex sync.Mutex
 	status      Status

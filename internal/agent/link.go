@@ -6,9 +6,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
@@ -17,7 +20,12 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/transport/dial"
 	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
+
+// The sockets to a lost controller stay open for closeDelay plus up to closeSpread. Closing them is a
+// quarter of a failover's CPU time, which on a machine with many agents delays all of them. See journal/cheaper-takeover.md.
+const closeDelay, closeSpread = 50 * time.Millisecond, 500 * time.Millisecond
 
 // link performs the I/O of one contact. One goroutine dials and then reads it.
 type link struct {
@@ -37,6 +45,10 @@ type link struct {
 	protocolVersion atomic.Uint32
 	// session is nil on a standby. It is set under Agent.mutex.
 	session atomic.Pointer[session]
+
+	// stopInterrupt and stopWatch are nil until connect has got that far.
+	stopInterrupt func() bool
+	stopWatch     func()
 
 	// writeLock has the capacity 1. A mutex that is held during a blocked write would stop a simulation's clock.
 	writeLock chan struct{}
@@ -86,11 +98,43 @@ func (l *link) run() {
 	for err == nil {
 		err = l.readFrames()
 	}
+	needsInterrupt := l.socket != nil && l.stopInterrupt() // Otherwise the cancellation would start a goroutine for it.
 	l.cancel(err)
-	l.update(func(s *selector) { s.close(l.contact, context.Cause(l.ctx), 0) })
-	if session := l.session.Load(); session != nil {
+	if needsInterrupt {
+		l.interruptCalls()
+	}
+	reason := context.Cause(l.ctx)
+	isControllerLost := errors.Is(reason, io.EOF) || errors.Is(reason, syscall.ECONNRESET) || errors.Is(reason, errSuspected)
+	if !isControllerLost {
+		l.closeSocket()
+	}
+	l.update(func(s *selector) { s.close(l.contact, reason, 0) })
+	session := l.session.Load()
+	if session != nil {
 		phasetrace.RecordSwitch(phasetrace.SessionEnded, l.agent.config.Hypervisor, 0)
-		session.finish(context.Cause(l.ctx))
+		session.finish(reason)
+	}
+	if isControllerLost {
+		_ = wait.Sleep(l.agent.lifetime, closeDelay+rand.N(closeSpread)) // The agent's end closes the sockets at once.
+		l.closeSocket()
+	}
+	if session != nil && session.receiver != nil {
+		session.receiver.Close()
+	}
+}
+
+// interruptCalls ends the reads and writes in progress, and leaves the socket open.
+func (l *link) interruptCalls() {
+	_ = l.socket.SetDeadline(time.Unix(1, 0)) // It fails only on a closed socket.
+}
+
+// closeSocket skips the TLS closure alert, because that could block on a stalled controller.
+func (l *link) closeSocket() {
+	if l.stopWatch != nil {
+		l.stopWatch()
+	}
+	if l.socket != nil {
+		l.socket.Close()
 	}
 }
 
@@ -104,8 +148,7 @@ func (l *link) connect() (err error) {
 	if err != nil {
 		return err
 	}
-	// The TLS closure alert is skipped, because it could block on a stalled controller.
-	context.AfterFunc(l.ctx, func() { l.socket.Close() })
+	l.stopInterrupt = context.AfterFunc(l.ctx, l.interruptCalls)
 	l.update(func(s *selector) { s.recordConnection(l.contact) })
 	l.tls = tls.Client(lossrepair.Wrap(l.socket), config.Credentials.NewClientConfig(l.getRequiredName()))
 	if err := l.tls.Handshake(); err != nil {
@@ -115,7 +158,7 @@ func (l *link) connect() (err error) {
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(l.ctx, config.Credentials.WatchPeer(l.tls.ConnectionState(), func() { l.cancel(errors.New("the controller's CA has been removed")) }))
+	l.stopWatch = config.Credentials.WatchPeer(l.tls.ConnectionState(), func() { l.cancel(errors.New("the controller's CA has been removed")) })
 	l.controller.Name, l.reader = identity.Name, protocol.NewReader(l.tls, protocol.MaxControllerFrameSize)
 	l.update(func(s *selector) { s.recordHandshake(l.contact, identity.Name) })
 	return nil
@@ -227,13 +270,14 @@ func (l *link) sendMessage(message protocol.Message) {
 
 // write requires writeLock. An error ends the link. If isAwaited, a loss is repaired in a round trip.
 func (l *link) write(frames []byte, isAwaited bool) {
-	err := l.tls.SetWriteDeadline(time.Now().Add(contactTimeout))
+	// In this order, the new deadline cannot replace that of interruptCalls unnoticed.
+	err := cmp.Or(l.tls.SetWriteDeadline(time.Now().Add(contactTimeout)), l.ctx.Err())
 	if err == nil {
 		_, err = l.tls.Write(frames)
 	}
 	if err != nil {
 		l.cancel(err)
 	} else if isAwaited {
-		lossrepair.Find(l.tls).ScheduleTailLossProbe(lossrepair.MinTailLossProbeDelay)
+		lossrepair.Find(l.tls).ScheduleTailLossProbe(lossrepair.GetTailLossProbeDelay(!l.agent.wasLossFree.Load()))
 	}
 }

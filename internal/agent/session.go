@@ -89,8 +89,9 @@ func (s *session) finish(reason error) {
 	<-s.started
 	a := s.agent
 	if s.receiver != nil {
-		s.receiver.Close()
+		s.receiver.Stop()
 	}
+	a.wasLossFree.Store(s.receiver != nil && s.receiver.IsLossFree())
 	s.background.Wait()
 	a.table.detach()
 	a.table.flush(false)
@@ -303,6 +304,7 @@ func (s *session) handleView(frame protocol.Frame) error {
 	if frame.Type == protocol.TypeSnapshotEnd {
 		a.needsFullSnapshot = false
 		s.isSwept.Store(true)
+		a.wasLossFree.Store(false)
 		s.update((*selector).recordSweep)
 		s.background.Go(s.recordSweep)
 	}

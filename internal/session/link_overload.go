@@ -33,6 +33,7 @@ func (srv *Server) observeLink(now time.Time) {
 	handshakeRate := getPeakHandshakeRate()
 	isOverloaded, isFillingLink := srv.packetLimiter.GetRecentOverload(now)
 	srv.isLinkOverloaded.Store(isOverloaded)
+	srv.isLossFree.Store(srv.packetLimiter.IsLossFree(now))
 	if isOverloaded {
 		handshakeRate = min(handshakeRate, rate.Limit(srv.packetLimiter.GetRate()/packetsPerHandshake))
 		if srv.config.ReportOverload != nil {
@@ -60,6 +61,6 @@ func (srv *Server) admitHandshake(ctx context.Context, accepted net.Conn) bool {
 // scheduleTailLossProbe does nothing on an overloaded link, whose queue would make every write seem lost.
 func (c *connection) scheduleTailLossProbe() {
 	if !c.server.isLinkOverloaded.Load() {
-		c.repair.ScheduleTailLossProbe(lossrepair.MinTailLossProbeDelay)
+		c.repair.ScheduleTailLossProbe(lossrepair.GetTailLossProbeDelay(c.isLossy.Load() || !c.server.isLossFree.Load()))
 	}
 }

@@ -117,7 +117,9 @@ type Server struct {
 	datagramLimiter  *rate.Limiter
 	// isLinkOverloaded is that of egress.PacketLimiter.GetRecentOverload, at the last scan.
 	isLinkOverloaded atomic.Bool
-	acquireSignal    chan struct{}
+	// isLossFree is egress.PacketLimiter.IsLossFree, at the last scan.
+	isLossFree    atomic.Bool
+	acquireSignal chan struct{}
 	// processID is Welcome.process_id.
 	processID    uint64
 	switchWrites writeCounter

@@ -8,6 +8,9 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
+// secondVerdictDelay is the time after which a second backup repeats a verdict. The failover is over by then.
+const secondVerdictDelay = 40 * time.Millisecond
+
 // standbyState is the part of a connection that serves an agent before its Hello. It does
 // not use Server.mutex: when a master is unhealthy, all its agents probe at once, and must not delay the apply loop.
 type standbyState struct {
@@ -26,14 +29,27 @@ func (srv *Server) SetSuspects(suspects []*protocol.Suspect, detectsFailures boo
 	if slices.EqualFunc(suspects, previous.GetSuspects(), (*protocol.Suspect).EqualVT) {
 		return
 	}
-	var standbys []*connection
+	var standbys, secondBackups []*connection
 	srv.mutex.LockWithPriority()
 	for _, c := range srv.sender.connections {
 		if c.state == stateStandby {
+			if srv.isVerdictRedundant(c, current) {
+				secondBackups = append(secondBackups, c)
+				continue
+			}
 			standbys = append(standbys, c)
 		}
 	}
 	srv.mutex.Unlock()
+	if len(secondBackups) > 0 {
+		time.AfterFunc(secondVerdictDelay, func() {
+			for _, c := range secondBackups {
+				if !c.transport.isCongested() {
+					c.pushStandbyStatus()
+				}
+			}
+		})
+	}
 	// A failover starts with these writes.
 	writeConcurrently(standbys, func(c *connection) {
 		c.standby.mutex.Lock()
@@ -45,6 +61,17 @@ func (srv *Server) SetSuspects(suspects []*protocol.Suspect, detectsFailures boo
 			c.write(srv.encodeStandbyStatus(c.getStandbyStatus()))
 		}
 	})
+}
+
+// isVerdictRedundant reports whether c is the second backup of a failing master whose first backup works, and so reports the verdict.
+func (srv *Server) isVerdictRedundant(c *connection, verdicts *protocol.Status) bool {
+	isFailing := func(master *backedUpMaster) bool {
+		return slices.ContainsFunc(verdicts.Suspects, func(suspect *protocol.Suspect) bool {
+			return !suspect.IsRecovering && srv.backups.findMaster(suspect.Name) == master
+		})
+	}
+	request := c.binding.Load().getRequest()
+	return request != nil && request.firstBackup != nil && request.firstBackup.isInTime.Load() && isFailing(request.master) && !isFailing(request.firstBackup)
 }
 
 // pushStandbyStatus tells the agent of a new binding, unless it has sent a Hello.

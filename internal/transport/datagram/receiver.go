@@ -121,9 +121,19 @@ func (r *Receiver) interruptRead() {
 	_ = r.socket.SetReadDeadline(time.Unix(1, 0)) // It fails only on a closed socket.
 }
 
+// IsLossFree reports whether datagrams have arrived, and no earlier one is missing.
+func (r *Receiver) IsLossFree() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.opener.acceptedCount > 0 && r.opener.getLostCount() == 0
+}
+
+// Stop ends Read, and leaves the socket open.
+func (r *Receiver) Stop() { r.endStream(net.ErrClosed) }
+
 // Close ends Read and closes the socket. The caller closes the connection.
 func (r *Receiver) Close() {
-	r.endStream(net.ErrClosed)
+	r.Stop()
 	r.socket.Close()
 }
 

@@ -97,8 +97,18 @@ func (l *PacketLimiter) AddSent(now time.Time, packetCount int) (packetRate floa
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.sentCount += packetCount
-	isLossy := l.recentLossCount >= minLossCount && now.Sub(l.lastLoss) < lossyDuration
-	return l.getRate(), isLossy && l.hasRoomForRedundancy()
+	return l.getRate(), l.isLossy(now) && l.hasRoomForRedundancy()
+}
+
+func (l *PacketLimiter) isLossy(now time.Time) bool {
+	return l.recentLossCount >= minLossCount && now.Sub(l.lastLoss) < lossyDuration
+}
+
+// IsLossFree reports whether the network is not lossy, and is busy enough for a loss to have shown.
+func (l *PacketLimiter) IsLossFree(now time.Time) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return now.Sub(l.intervalStart) < 4*adjustmentInterval && !l.isLossy(now)
 }
 
 // HasRoomForRedundancy reports whether the datagrams of a lossy path may repeat earlier messages.

@@ -259,3 +259,21 @@ func TestRateRecoversWithinASecondOfCongestion(t *testing.T) {
 	b.run(time.Second)
 	require.Equal(t, 1.0, b.limiter.GetSlowdown())
 }
+
+func TestNetworkIsLossFreeOnlyWhileSamplesShowNoLoss(t *testing.T) {
+	var limiter PacketLimiter
+	now := time.Now()
+	addSamples := func(lostCount int) {
+		for range 4 * minSampleCount {
+			now = now.Add(time.Millisecond)
+			limiter.AddFeedback(now, time.Millisecond, lostCount)
+		}
+	}
+	require.False(t, limiter.IsLossFree(now), "without samples")
+	addSamples(0)
+	require.True(t, limiter.IsLossFree(now))
+	require.False(t, limiter.IsLossFree(now.Add(time.Second)), "after the samples have ended")
+	addSamples(1)
+	addSamples(0)
+	require.False(t, limiter.IsLossFree(now), "within lossyDuration of a loss")
+}

@@ -24,6 +24,8 @@ import (
 const (
 	// MinTailLossProbeDelay is the least delay of a tail loss probe for a write that something waits for.
 	MinTailLossProbeDelay = 2 * time.Millisecond
+	// lossFreeTailLossProbeDelay outlasts most of a failover, in which every write would otherwise get a probe.
+	lossFreeTailLossProbeDelay = 20 * time.Millisecond
 	// delayedAcknowledgementTimeout is above the 40 ms for which Linux holds an acknowledgement.
 	delayedAcknowledgementTimeout = 50 * time.Millisecond
 	// minStallDuration is two ticks of Debian's kernel.
@@ -34,6 +36,15 @@ const (
 	recordPrefix     = "\x17\x03\x03"
 	recordHeaderSize = len(recordPrefix) + 2
 )
+
+// GetTailLossProbeDelay returns the argument of ScheduleTailLossProbe for a peer that delays its acknowledgements.
+// Such a peer receives a probe without a loss too, so that is early only if isLossExpected. See journal/cheaper-takeover.md.
+func GetTailLossProbeDelay(isLossExpected bool) time.Duration {
+	if isLossExpected {
+		return MinTailLossProbeDelay
+	}
+	return lossFreeTailLossProbeDelay
+}
 
 var errUnexpectedRecord = errors.New("write does not start with the header of an encrypted TLS 1.3 record")
 
