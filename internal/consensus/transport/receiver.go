@@ -116,6 +116,7 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 		return err
 	}
 	key, repair := streamKey{name, hello.Lane}, lossrepair.Find(conn)
+	prioritizeLane(repair.GetSocket(), key.lane) // This end sends the acknowledgements.
 	t.registerStream(key, conn.Conn, hello)
 	if key.lane != paddedLane {
 		t.Handler.ReportConnected(name)

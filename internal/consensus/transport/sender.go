@@ -150,6 +150,7 @@ func (s *sender) stream(conn connection) error {
 		cancel(errors.Join(errors.New("peer closed the connection"), err))
 	})
 	repair := lossrepair.Find(conn)
+	prioritizeLane(repair.GetSocket(), s.key.lane)
 	// The acknowledgement of a padded probe is delayed, so its timeout stays. With a low timeout the mirror gains nothing.
 	needsMirror := s.key.lane != paddedLane && !repair.LowerRetransmissionTimeout()
 	// The end of this stream reports a crash, and must not wait for thousands of agents' sockets.
