@@ -61,6 +61,8 @@ type Machine struct {
 	// applies its log as soon as it starts.
 	observers Observers
 
+	// directGroup is for a batch whose stages all run on one goroutine. It stays in the CPU cache.
+	directGroup entryGroup
 	// Each of these has the capacity for all pipelineDepth groups.
 	unusedGroups, preparedGroups, executedGroups chan *entryGroup
 	// unpublishedBatchCount counts the calls of StartApply that runPublisher has yet to finish.
