@@ -2,8 +2,8 @@ package statemachine
 
 import (
 	"fmt"
+	"iter"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
@@ -68,66 +68,32 @@ func (m *Machine) StartApply(entries []consensus.Entry, finish func(results [][]
 		}
 		finish(results)
 	}
-	if _, laterEntries := splitGroup(entries); len(laterEntries) == 0 && m.unpublishedBatchCount.Load() == 0 {
-		results = m.executeGroup(m.directGroup.prepareEntries(entries, targets), results)
+	firstEntries, laterEntries := splitGroup(entries)
+	if len(laterEntries) == 0 && m.unpublishedBatchCount.Load() == 0 {
+		results = m.executeGroup(m.directGroup.prepareEntries(firstEntries, targets), results)
 		m.publishGroups([]*entryGroup{&m.directGroup})
 		finishBatch()
 		return
 	}
+	group := <-m.unusedGroups
+	if len(laterEntries) > 0 {
+		go func() {
+			for chunk := range splitGroups(laterEntries) {
+				m.preparedGroups <- (<-m.unusedGroups).prepareEntries(chunk, targets)
+			}
+		}()
+	}
 	if m.unpublishedBatchCount.Add(1) == 1 {
 		go m.runPublisher()
 	}
-	preparation := &batchPreparation{Machine: m, targets: targets, chunks: splitGroups(entries)}
-	if len(preparation.chunks) > 1 {
-		go preparation.prepareAhead()
-	}
-	for position := range preparation.chunks {
-		group := preparation.takeGroup(position)
-		if results = m.executeGroup(group, results); position == len(preparation.chunks)-1 {
+	for group.prepareEntries(firstEntries, targets); ; group = <-m.preparedGroups {
+		if results = m.executeGroup(group, results); len(results) == len(entries) {
 			group.finishBatch = finishBatch
+			m.executedGroups <- group
+			return
 		}
 		m.executedGroups <- group
 	}
-}
-
-// batchPreparation shares the prepare stage of one batch between the executing goroutine and another.
-// The former waits only for a group that the latter has begun, because a wake-up can take as long as many groups.
-type batchPreparation struct {
-	*Machine
-	targets *intent.Targets
-	chunks  [][]consensus.Entry
-	// claimedCount is the number of chunks that either goroutine has begun.
-	claimedCount atomic.Int32
-}
-
-// prepareAhead sends the chunks that it claims to preparedGroups, in order.
-func (p *batchPreparation) prepareAhead() {
-	for {
-		group := <-p.unusedGroups
-		position := int(p.claimedCount.Add(1)) - 1
-		if position >= len(p.chunks) {
-			p.unusedGroups <- group
-			return
-		}
-		p.preparedGroups <- group.prepareEntries(p.chunks[position], p.targets)
-	}
-}
-
-// takeGroup returns the prepared chunk at position, which follows that of its last call.
-func (p *batchPreparation) takeGroup(position int) *entryGroup {
-	if int(p.claimedCount.Load()) == position {
-		// The group is taken before the claim, or prepareAhead could fill all of them with later chunks.
-		select {
-		case group := <-p.unusedGroups:
-			if p.claimedCount.CompareAndSwap(int32(position), int32(position+1)) {
-				return group.prepareEntries(p.chunks[position], p.targets)
-			}
-			p.unusedGroups <- group
-		case group := <-p.preparedGroups:
-			return group
-		}
-	}
-	return <-p.preparedGroups
 }
 
 // runPublisher returns when it has decremented unpublishedBatchCount to 0.
@@ -166,14 +132,12 @@ func splitGroup(entries []consensus.Entry) (group, rest []consensus.Entry) {
 	return entries[:count], entries[count:]
 }
 
-// splitGroups returns at least one group.
-func splitGroups(entries []consensus.Entry) (groups [][]consensus.Entry) {
-	for len(groups) == 0 || len(entries) > 0 {
-		var group []consensus.Entry
-		group, entries = splitGroup(entries)
-		groups = append(groups, group)
+func splitGroups(entries []consensus.Entry) iter.Seq[[]consensus.Entry] {
+	return func(yield func([]consensus.Entry) bool) {
+		for group, rest := splitGroup(entries); len(group) > 0 && yield(group); {
+			group, rest = splitGroup(rest)
+		}
 	}
-	return groups
 }
 
 // prepareEntries returns g, which ends before the first entry that cannot be decoded.
