@@ -40,3 +40,5 @@ A tester, also a model, then showed that 300 ordinary clients on 2 cores were en
 **Tests.** `TestOnlyBusyConnectionsOfASaturatedProcessTakeTurns` and `TestPacedConnectionReachesAPingBeforeItsClientClosesIt`. `TestCombinedFloodsCauseNoElection` stays an intermittent expected failure.
 
 **Tried later, not kept.** A flooded controller told the detector that its own load explains its delays, as a transfer does. That ended the verdict `slow_link`, but 2 of 8 runs on 6 cores still had an election, against 2 of 6 without. In one the whole process stalled for 204 ms. In the other the followers heard nothing for 220 ms although the Raft loop ran, so the goroutines that write its messages were probably starved. The next thing to try is a Raft loop that writes overdue heartbeats itself.
+
+**A second attempt, not kept.** An execution trace of the leader shows two waits for a thread in sequence: up to 33 ms for the Raft loop, and then up to 42 ms for the goroutine that writes its messages. The API server reported a flood to the detector from 256 calls and 64 runnable goroutines per thread. In alternating runs, 3 cores had an election in 0 of 8 against 1 of 8 without it, and 2 cores in 5 of 6 against 3 of 6. On 2 cores the leader got 0.6 to 0.9 of one, and the verdicts came within 0.6 s of the first handshakes. A Raft loop that writes its own heartbeats would remove only the second wait, and the loop alone stalled for 65 to 193 ms there.

@@ -52,3 +52,13 @@ At 1,400 packets a second, one run of the sixth row had 4.5.
 `TestSiteLossOnPacketLimitedLinksDelaysNoChange` is `--profile nalora --non-voters 5 --voter-weight 0 --scenario site-partition --link-rate 300 --packet-rate 13000 --seed 2`. One run on 32 cores, before the last two rows, had **no late change**, where three of `6331de7` had 454 to 1,324. The fault's p99 was 959 ms, and the worst change took 1,653.
 
 It still had 1,493 false failovers. Five seconds into the load, before the fault, two non-voters had lost nearly all of their agents. I take that for the verdict at a sudden start that [congestion-collapse.md](congestion-collapse.md#verdicts-and-handshakes-on-overloaded-links) describes, and did not read the logs.
+
+## Priority in the host's queue
+
+The streams of votes, heartbeats and probes have `SO_PRIORITY` 6, which needs no capability. In a network namespace with `tbf` at 10 Mbit/s over `pfifo_fast`, a datagram behind 400 others took 106 ms with priority 0 and 0.02 ms with 6 (medians of 10). No cluster was measured with it: the benchmark's links are FIFO on purpose, as a bottleneck outside the host is.
+
+| Option | Result |
+|---|---|
+| Priority for appends too | Rejected. A catch-up is paced by the queue's delay, and would not see the deltas that it displaces. |
+| A DSCP mark | Rejected as a default. Its meaning and its policing belong to the operator's network. |
+| Charge replication, progress reports and backups' deltas to the pacer | Not built. The limiter already follows the delay that they cause, and charging gained nothing measurable above. Backups keep a fixed rate of their own, and stop on a congested link. |

@@ -35,4 +35,4 @@ The profile also showed that a wait with `only_resources` searched for all switc
 
 - The status reads all switches while the feature version could be raised.
 - The first query after a change of a hypervisor resource reads all hypervisors.
-- The table replaced the port status tracker, the removals' confirmed versions and the final versions of ended sessions. A master's progress tracker, its epoch history and the receipts remain separate.
+- The table replaced the port status tracker, the removals' confirmed versions and the final versions of ended sessions. A master's progress tracker, its epoch history and the receipts remain separate. The receipts count when no controller has a leader or a table. The other two date a lag for the master's own sessions, so their cost follows those and not the fleet, and they were left alone.
