@@ -43,7 +43,7 @@ type candidate struct {
 	retryTime   instant
 	// lastDial is the start of the last dial while the controller had no weight.
 	lastDial instant
-	// stallCount counts the sessions whose frames stopped arriving, since one that outlasted the hold-down.
+	// stallCount counts the sessions whose frames stopped arriving and the evictions of a slow controller, since one that outlasted the hold-down.
 	stallCount int
 	// clusterHash is the last protocol.HashClusterID that it has stated since its last handshake, or 0.
 	clusterHash uint64

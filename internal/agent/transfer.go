@@ -22,8 +22,10 @@ func (s *selector) isSaturationShared() bool {
 }
 
 // needsTransfer reports whether the agent leaves its master for a failure only if the successor has admitted it.
+// A silent master with a verdict will not drain its backlog.
 func (s *selector) needsTransfer() bool {
-	return s.master.contact != nil && (s.master.status.IsSaturated || s.isSaturationShared())
+	m := &s.master
+	return m.contact != nil && (m.status.IsSaturated || s.isSaturationShared()) && (m.failure != errSilent || s.findVerdict() == nil)
 }
 
 func (s *selector) getAbandonTimeout() time.Duration {

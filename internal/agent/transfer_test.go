@@ -86,3 +86,28 @@ func TestStayWithTheOnlyStalledMasterGrowsWithTheCluster(t *testing.T) {
 		require.InDelta(t, test.expected, m.elapsed-start, float64(stayDuration/4+answerSpread), "%+v", test)
 	}
 }
+
+func TestSeveralSlowControllersCostFewHandshakes(t *testing.T) {
+	runWithSeeds(t, 5, func(t *testing.T, seed uint64) {
+		m := newSteadyModel(t, seed, 10)
+		m.completeStatus = func(c *modelConnection) {
+			isSlow := m.selector.getPreference(c.contact) < 3
+			c.status.ShedsAgent, c.status.IsFull, c.status.AcceptsTransfer = isSlow, isSlow && !c.hasHello, !isSlow
+		}
+		m.runFor(time.Minute)
+		require.Equal(t, []error{errShed}, m.reasons)
+		m.dials = nil
+		m.runFor(time.Minute)
+		require.LessOrEqual(t, len(m.dials), 8)
+	})
+}
+
+func TestSaturatedMasterThatFreezesIsLeftForASaturatedController(t *testing.T) {
+	m := newSteadyModel(t, 1, 3)
+	var suspects []*protocol.Suspect
+	m.completeStatus = func(c *modelConnection) { c.status.IsSaturated, c.status.Suspects = true, suspects }
+	m.runFor(5 * time.Second)
+	suspects = []*protocol.Suspect{{Name: m.selector.master.Name}}
+	m.setBehavior(0, 1, behaviorPaused)
+	m.waitUntil(3*time.Second, func() bool { return len(m.hellos) > 0 })
+}

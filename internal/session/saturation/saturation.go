@@ -29,10 +29,10 @@ const (
 	medianMemory                   = 2 * time.Second
 	// A lag that begins above minCatchUpLag is from a pause, a partition or a restart, and says nothing about the capacity.
 	minCatchUpLag = time.Second
-	// The share rises by one in each recovery interval without lag. That doubles, up to maxRecoveryInterval, if the controller
-	// has to shed again after a rise, within relapseDuration.
+	// The share rises by one in each recovery interval in which the lag stays within MaxLag of that median. The interval grows
+	// by relapseFactor, up to maxRecoveryInterval, if the controller has to shed again after a rise, within relapseDuration.
 	minRecoveryInterval, maxRecoveryInterval = 2 * time.Second, time.Minute
-	relapseDuration                          = 30 * time.Second
+	relapseDuration, relapseFactor           = 30 * time.Second, 4
 )
 
 // Load is what a controller reports to the others.
@@ -40,7 +40,8 @@ type Load struct {
 	// Lag is how long a committed change waits until the controller sends it.
 	Lag         time.Duration
 	IsSaturated bool
-	// HasWeight is false if the controller is drained, stopping or without weight.
+	// HasWeight is false if the controller is drained, stopping or without weight, or serves at most
+	// half of its weight. Its lag then says nothing about the masters that could take agents.
 	HasWeight bool
 }
 
@@ -92,8 +93,6 @@ type Tracker struct {
 func (t *Tracker) Update(now time.Time, sample Sample) *State {
 	if t.laggingCount++; sample.LocalLag <= MaxLag {
 		t.laggingCount = 0
-	} else {
-		t.laggedAt = now
 	}
 	if t.laggingCount == 1 {
 		t.isCatchingUp = sample.Lag > minCatchUpLag
@@ -101,7 +100,7 @@ func (t *Tracker) Update(now time.Time, sample Sample) *State {
 	if t.laggingCount >= confirmationCount {
 		t.saturatedAt = now
 	}
-	state := &State{Load: Load{sample.Lag, now.Sub(t.saturatedAt) < holdDuration, sample.HasWeight}}
+	state := &State{Load: Load{sample.Lag, now.Sub(t.saturatedAt) < holdDuration, sample.HasWeight && t.lostShare < FullShare/2}}
 
 	var lags []time.Duration
 	saturatedCount := 0
@@ -114,7 +113,7 @@ func (t *Tracker) Update(now time.Time, sample Sample) *State {
 		}
 	}
 	otherLags := slices.Clone(lags)
-	if sample.HasWeight {
+	if state.HasWeight {
 		otherLags = otherLags[:len(lags)-1]
 	}
 	state.IsShared, state.MedianLag = saturatedCount > max(1, len(lags)/2), computeLowerMedian(lags)
@@ -126,6 +125,9 @@ func (t *Tracker) Update(now time.Time, sample Sample) *State {
 		t.peakMedian, t.peakMedianAt = median, now
 	}
 	isOutlier := len(otherLags) > 0 && !state.IsShared && !t.isCatchingUp && sample.LocalLag > MaxLag+outlierFactor*t.peakMedian
+	if sample.LocalLag > MaxLag+t.peakMedian {
+		t.laggedAt = now
+	}
 	t.updateShare(now, sample.LocalLag, isOutlier)
 	state.Share = FullShare - t.lostShare
 	return state
@@ -155,7 +157,7 @@ func (t *Tracker) lowerShare(now time.Time) {
 	case t.lostShare == 0 && now.Sub(t.raisedAt) > relapseDuration:
 		t.recoveryInterval = minRecoveryInterval
 	case t.raisedAt.After(t.shedAt):
-		t.recoveryInterval = min(2*t.recoveryInterval, maxRecoveryInterval)
+		t.recoveryInterval = min(relapseFactor*t.recoveryInterval, maxRecoveryInterval)
 	}
 	t.lostShare, t.shedAt = min(t.lostShare+1, FullShare), now
 }

@@ -108,3 +108,21 @@ func TestCatchUpAfterAnOutageLowersNoShare(t *testing.T) {
 	require.True(t, m.state.IsSaturated)
 	require.Zero(t, m.reductionCount)
 }
+
+func TestMasterThatHasShedMostAgentsCountsForNoMedian(t *testing.T) {
+	m := newModel(1, current, current)
+	m.runFor(5 * time.Second)
+	require.False(t, m.state.HasWeight)
+}
+
+func TestShareRecoversUnderALagThatTheOthersHaveToo(t *testing.T) {
+	m := newModel(2, current, current)
+	m.runFor(3 * time.Second)
+	require.Less(t, m.state.Share, FullShare)
+	busy := Load{Lag: 3 * MaxLag / 2, HasWeight: true}
+	for range FullShare * 2 * minRecoveryInterval / SampleInterval {
+		m.now = m.now.Add(SampleInterval)
+		m.state = m.Update(m.now, Sample{Lag: busy.Lag, LocalLag: busy.Lag, HasWeight: true, Others: []Load{busy, busy}})
+	}
+	require.Equal(t, FullShare, m.state.Share)
+}
