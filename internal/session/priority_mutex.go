@@ -80,6 +80,3 @@ func (m *priorityMutex) Lock() {
 func (m *priorityMutex) LockWithPriority() { m.held.Lock() }
 
 func (m *priorityMutex) Unlock() { m.held.Unlock() }
-
-// TryLock acquires the mutex if it is free.
-func (m *priorityMutex) TryLock() bool { return m.held.TryLock() }

@@ -315,7 +315,7 @@ func (c *connection) admitChanges(now time.Time, hasBudget bool) bool {
 	case c.state != stateStreaming || c.transferring:
 	case c.subscriber.IsLarge():
 		c.transferring, c.lag.transferStart = true, now
-		go c.server.transfer(c, causeLargeDelta, c.subscriber.GetQueuedSize(), 1, takeLargeDelta)
+		go c.server.transfer(c, causeLargeDelta, c.subscriber.GetQueuedSize(), 1, c.server.takeLargeDelta)
 	case !hasBudget && c.subscriber.HasChanges():
 		c.schedule()
 		return false

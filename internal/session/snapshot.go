@@ -54,13 +54,17 @@ func (r *round) startSnapshot(c *connection) {
 	time.AfterFunc(datagramStartDelay+rand.N(datagramStartDelay)+srv.datagramLimiter.Reserve().Delay(), func() { srv.startDatagrams(c) })
 }
 
-// takeSnapshot is the takeFunction for the view at the current version, which is at least c's epoch.
-func takeSnapshot(c *connection) (encode func() *transferContent) {
+// takeSnapshot returns the view at the current version, which is at least c's
+// epoch, or nil if the session has ended. It is called when the transfer starts.
+func (srv *Server) takeSnapshot(c *connection) *transferContent {
+	srv.mutex.LockWithPriority() // The caller occupies one of a few turns.
 	if c.state != stateSnapshot {
+		srv.mutex.Unlock()
 		return nil
 	}
 	taken := c.beginStreaming()
-	return func() *transferContent { return c.encodeSnapshot(taken) }
+	srv.mutex.Unlock()
+	return c.encodeSnapshot(taken)
 }
 
 // takenSnapshot is the content of a snapshot.

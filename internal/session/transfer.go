@@ -28,64 +28,45 @@ func (srv *Server) sendSnapshot(c *connection) {
 	if size >= egress.SliceSize {
 		weight = snapshotWeight
 	}
-	if srv.transfer(c, causeSnapshot, size, weight, takeSnapshot) {
+	if srv.transfer(c, causeSnapshot, size, weight, srv.takeSnapshot) {
 		srv.startDatagrams(c)
 	}
 }
 
-// takeFunction takes the content of a transfer under Server.mutex. It returns nil if the session has ended. encode needs no lock.
-type takeFunction func(*connection) (encode func() *transferContent)
-
-// takeLargeDelta is the takeFunction for all of c's queued changes.
-func takeLargeDelta(c *connection) (encode func() *transferContent) {
+// takeLargeDelta returns all of c's queued changes, or nil if the session has ended.
+func (srv *Server) takeLargeDelta(c *connection) *transferContent {
+	srv.mutex.LockWithPriority() // The caller occupies one of a few turns.
 	if c.state != stateStreaming {
-		return nil
-	}
-	changes, baseVersion := c.server.store.TakeChanges(c.subscriber, nil), c.sentVersion
-	c.sentVersion = changes.Version
-	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, changes.Version)
-	return func() *transferContent {
-		return &transferContent{chunks: changes.Compact().Chunks, last: c.appendDeltaFrame(nil, baseVersion, changes)}
-	}
-}
-
-// waitForContent returns the content in a turn, or nil and no turn. It calls take only once the transfer
-// is due, so that a wait costs no memory and sends nothing twice. A wait for the lock occupies no turn.
-func (srv *Server) waitForContent(c *connection, turns *egress.Transfer, take takeFunction) *transferContent {
-	if turns.WaitForTurn(c.ctx) != nil {
-		return nil
-	}
-	var encode func() *transferContent
-	if srv.mutex.TryLock() {
-		encode = take(c)
 		srv.mutex.Unlock()
-	} else if turns.RunOutsideTurn(c.ctx, func() { srv.mutex.Run(func() { encode = take(c) }) }) != nil {
 		return nil
 	}
-	if encode == nil {
-		turns.EndTurn(0)
-		return nil
-	}
-	c.hasTurn.Store(true)
-	return encode()
+	changes, baseVersion := srv.store.TakeChanges(c.subscriber, nil), c.sentVersion
+	c.sentVersion = changes.Version
+	srv.mutex.Unlock()
+	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, changes.Version)
+	return &transferContent{chunks: changes.Compact().Chunks, last: c.appendDeltaFrame(nil, baseVersion, changes)}
 }
 
 // transfer sends about size bytes as bulk, returns c to the sender, and reports success.
-func (srv *Server) transfer(c *connection, reason cause, size, weight int, take takeFunction) bool {
+// It calls take in its first turn, so that a wait costs no memory and sends nothing twice.
+func (srv *Server) transfer(c *connection, reason cause, size, weight int, take func(*connection) *transferContent) bool {
 	turns := srv.config.Egress.NewTransfer(c.transport.socket, size, weight)
 	turns.IsReceiverSilent = c.isSilent
 	var content *transferContent
 	for isLast := false; !isLast; {
 		c.transport.waitUntilDrained()
 		c.hasTurn.Store(false)
-		if content == nil {
-			if content = srv.waitForContent(c, turns, take); content == nil {
-				return false
-			}
-		} else if turns.WaitForTurn(c.ctx) != nil {
+		if turns.WaitForTurn(c.ctx) != nil {
 			return false
 		}
 		c.hasTurn.Store(true)
+		if content == nil {
+			content = take(c)
+		}
+		if content == nil {
+			turns.EndTurn(0)
+			return false
+		}
 		buffer := transferBuffers.Get().(*[]byte)
 		*buffer, isLast = content.appendNext((*buffer)[:0], turns.GetSliceSize())
 		isWritten := c.write(*buffer)

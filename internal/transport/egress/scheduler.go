@@ -27,8 +27,6 @@ const (
 	MaxShortTransferSize = minSliceSize
 	// overtakingFactor bounds the wait of a transfer: later, smaller ones overtake it by at most this multiple of its size.
 	overtakingFactor = 8
-	// maxOutsideTurnCount bounds the transfers that prepare their content ahead of the window.
-	maxOutsideTurnCount = 28
 	// pollInterval is the time between two readings of the acknowledgements, which the kernel does not signal.
 	pollInterval = time.Millisecond
 	// After maxStallDuration a stalled transfer gets turns again, so that its write blocks or fails by the connection's own timeouts.
@@ -41,8 +39,6 @@ type Scheduler struct {
 	// sentBytes is the clock by which transfers age.
 	sentBytes     atomic.Uint64
 	transferCount atomic.Uint64
-	// outsideTurnCount counts the transfers that are in the function of RunOutsideTurn.
-	outsideTurnCount atomic.Int32
 
 	mutex  sync.Mutex
 	window window
@@ -140,24 +136,6 @@ func (t *Transfer) EndTurn(byteCount int) {
 	t.scheduler.mutex.Lock()
 	defer t.scheduler.mutex.Unlock()
 	t.scheduler.endTurn(t, byteCount)
-}
-
-// RunOutsideTurn calls function, which may block, and returns like WaitForTurn. The caller has a turn in which it has sent
-// nothing. Other transfers get that turn and its part of the window meanwhile, unless maxOutsideTurnCount are blocked already.
-func (t *Transfer) RunOutsideTurn(ctx context.Context, function func()) error {
-	s := t.scheduler
-	if s.outsideTurnCount.Add(1) > maxOutsideTurnCount {
-		s.outsideTurnCount.Add(-1)
-		function()
-		return nil
-	}
-	s.mutex.Lock()
-	t.expectedSize = t.reservedSize
-	s.endTurn(t, 0)
-	s.mutex.Unlock()
-	function()
-	s.outsideTurnCount.Add(-1)
-	return t.WaitForTurn(ctx)
 }
 
 // The following methods require mutex.
