@@ -40,7 +40,7 @@ func (c *controller) newUnsettledGatewayTest(request *holdfastv1.WaitForVersionR
 }
 
 // newInactivePortTest returns waitHealth.isAwaited for request. A wait with resources concerns
-// only the ports of their tenants, so another tenant's large view does not delay it.
+// only the ports and gateways of their tenants, so another tenant's large view does not delay it.
 func (c *controller) newInactivePortTest(request *holdfastv1.WaitForVersionRequest) func(hypervisor string, inactiveSlots []byte) bool {
 	if len(request.Resources) == 0 || request.AllHypervisors {
 		return func(string, []byte) bool { return true }
@@ -51,6 +51,9 @@ func (c *controller) newInactivePortTest(request *holdfastv1.WaitForVersionReque
 		c.machine.Inspect(func(replica *intent.Snapshot) {
 			once.Do(func() { tenants = findTenants(replica, request.Resources) })
 			host := replica.FindResource(intent.KindHypervisor, hypervisor)
+			isAwaited = host != nil && slices.ContainsFunc(replica.ListLocalGateways(host.GetMetadata().Number), func(router *intent.Router) bool {
+				return tenants[router.Tenant] && portstatus.HasSlot(inactiveSlots, router.Gateway.GetSlot(host.GetMetadata().Number))
+			})
 			for slot := 1; host != nil && !isAwaited && slot < min(8*len(inactiveSlots), 1<<16); slot++ {
 				if portstatus.HasSlot(inactiveSlots, uint16(slot)) {
 					port, exists := replica.FindResource(intent.KindPort, replica.GetPortIDBySlot(host.GetMetadata().Number, uint16(slot))).(*intent.Port)

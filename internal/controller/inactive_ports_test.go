@@ -139,6 +139,41 @@ func TestLargeViewDelaysOnlyItsOwnPort(t *testing.T) {
 	})
 }
 
+func TestLargeViewOfAGatewayDelaysOnlyItsOwnTenant(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	const largePortCount = 1500
+	f := startFixture(t, cluster.Options{VoterCount: 3})
+	router := &holdfastv1.Router{Id: "large", Tenant: "large", Interfaces: []*holdfastv1.RouterInterface{{Network: "large", Ip: "10.1.0.1", Mac: "02:01:00:00:00:01"}}}
+	version := f.apply(append(newLargeTenant(largePortCount), intenttest.Put(router), intenttest.Put(&holdfastv1.Network{
+		Id: "public", Tenant: "large", Cidrs: []string{"198.51.100.0/24"}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"},
+	}))...)
+	target, service := f.startSlowAgent(), f.dial(f.Controllers[0])
+	listLagging := func(version uint64, kind, id string, timeoutMs uint32) []string {
+		return mustCall(f, service.WaitForVersion, &holdfastv1.WaitForVersionRequest{
+			Version: version, TimeoutMs: timeoutMs, OnlyResources: true, Resources: []*holdfastv1.ResourceReference{{Kind: kind, Id: id}},
+		}).LaggingHypervisors
+	}
+	require.Empty(t, listLagging(version, "port", "port-0", 20_000))
+
+	router.Gateway = &holdfastv1.Gateway{Network: "public", Ips: []string{"198.51.100.2"}, Hypervisors: []string{"hv-0"}}
+	version, port := f.apply(intenttest.Put(router)), putPort(1)
+	port.GetPut().GetPort().Hypervisor = "hv-0"
+	require.Empty(t, listLagging(f.apply(port), "port", "port-1", 600))
+	require.Contains(t, listLagging(version, "router", "large", 100), "hv-0")
+	require.Less(t, target.GetState().FlowCount, uint64(largePortCount))
+	f.waitUntil(func() error {
+		if lagging := listLagging(version, "router", "large", 100); slices.Contains(lagging, "hv-0") {
+			return fmt.Errorf("%v lag", lagging)
+		}
+		return nil
+	})
+	state := target.GetState()
+	require.Greater(t, state.FlowCount, uint64(2*largePortCount))
+	require.Equal(t, vswitch.Difference{Adds: state.FlowCount}, state.Writes, "each flow is written once")
+}
+
 // slowSynchronizingSwitch takes 5 s for a whole table.
 type slowSynchronizingSwitch struct{ *memory.Switch }
 

@@ -76,7 +76,6 @@ func (g *graph) addRecord(record entry.Record) {
 	case entry.KindFloatingIP:
 		g.publicNetworks = append(g.publicNetworks, record.FloatingIP().Network)
 	case entry.KindLocalGateway:
-		// It has no entry.PortNetwork, and so is always active.
 		gateway := record.LocalGateway()
 		g.roots[gateway.Slot] = append(g.roots[gateway.Slot], entry.NewPartitionID(entry.PartitionRouter, gateway.Router))
 		g.publicNetworks = append(g.publicNetworks, gateway.Network)

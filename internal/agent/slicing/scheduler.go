@@ -3,11 +3,11 @@
 //
 // It defers only the records of partitions that no active port reaches, so no packet sees a partial view.
 // A new port that reaches such a partition stays inactive: its entry.PortNetwork is written with the last slice.
+// A gateway counts as a port, whose entry.LocalGateway is written then.
 package slicing
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -42,14 +42,6 @@ type Scheduler struct {
 	inactive    []*portClass
 	// inactiveSlots is never modified in place.
 	inactiveSlots []uint16
-}
-
-// portClass is the new ports that have the same network and groups.
-type portClass struct {
-	// records has their entry.PortNetwork.
-	records []entry.Record
-	reached partitionSet
-	awaited []*pendingView
 }
 
 func (s *Scheduler) getSliceSize() int { return cmp.Or(s.SliceSize, DefaultSliceSize) }
@@ -136,64 +128,6 @@ func (s *Scheduler) plan(next *Write, selectInput Selector) {
 		class.reached = nil
 	}
 	s.activatePorts(next)
-}
-
-func classifyPorts(newPorts map[uint16]entry.Record, input *graph) (classes []*portClass) {
-	byRoots := map[string]*portClass{}
-	for _, slot := range slices.Sorted(maps.Keys(newPorts)) {
-		slices.Sort(input.roots[slot])
-		key := fmt.Sprint(input.roots[slot])
-		if byRoots[key] == nil {
-			byRoots[key] = &portClass{reached: input.addReached(partitionSet{}, slot)}
-			classes = append(classes, byRoots[key])
-		}
-		byRoots[key].records = append(byRoots[key].records, newPorts[slot])
-	}
-	return classes
-}
-
-// activatePorts adds to next the ports that wait for no view.
-func (s *Scheduler) activatePorts(next *Write) {
-	s.inactiveSlots = nil
-	s.inactive = slices.DeleteFunc(s.inactive, func(class *portClass) bool {
-		if len(class.awaited) == 0 {
-			next.Added = append(next.Added, class.records...)
-			return true
-		}
-		for _, record := range class.records {
-			s.inactiveSlots = append(s.inactiveSlots, record.PortNetwork().Slot)
-		}
-		return false
-	})
-	slices.Sort(s.inactiveSlots)
-}
-
-// takeNewPorts returns the entry.PortNetwork of each port that the switch lacks, by slot, and removes those from next.
-func (s *Scheduler) takeNewPorts(next *Write) map[uint16]entry.Record {
-	newPorts, isReplaced := map[uint16]entry.Record{}, map[uint16]bool{}
-	for _, class := range s.inactive {
-		for _, record := range class.records {
-			newPorts[record.PortNetwork().Slot] = record
-		}
-	}
-	next.Removed = slices.DeleteFunc(next.Removed, func(record entry.Record) bool {
-		if record.Kind() != entry.KindPortNetwork {
-			return false
-		}
-		slot := record.PortNetwork().Slot
-		_, isInactive := newPorts[slot]
-		delete(newPorts, slot)
-		isReplaced[slot] = !isInactive
-		return isInactive
-	})
-	next.Added = slices.DeleteFunc(next.Added, func(record entry.Record) bool {
-		isNew := record.Kind() == entry.KindPortNetwork && !isReplaced[record.PortNetwork().Slot]
-		if isNew {
-			newPorts[record.PortNetwork().Slot] = record
-		}
-		return isNew
-	})
-	return newPorts
 }
 
 // findCollisions returns the partitions of remote groups that succeed each other at one index of a tenant.

@@ -131,7 +131,7 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 			}
 		}
 		for _, candidate := range resource.Gateway.ListCandidates() {
-			touch(entry.PartitionLocalPorts, candidate.Hypervisor).fragment.recordLocalPort(event, localPort{context: entry.PortNetwork{Slot: candidate.Slot}, roots: []*fragment{router.fragment}})
+			touch(entry.PartitionLocalPorts, candidate.Hypervisor).fragment.recordLocalPort(event, newLocalGateway(resource, candidate.Hypervisor, router.fragment))
 			m.recordLocalEvent(candidate.Hypervisor, event)
 		}
 	case *intent.Port:

@@ -21,10 +21,13 @@ type edgeEvent struct {
 }
 
 // localPort is one form of a port on one hypervisor. roots has the fragments that it needs directly.
-// A gateway is a port without a network, which is never inactive.
+// A gateway is a port without a network.
 type localPort struct {
 	context entry.PortNetwork
-	roots   []*fragment
+	// router is nil unless it is a gateway.
+	router     *intent.Router
+	hypervisor uint32
+	roots      []*fragment
 	span
 }
 
@@ -37,6 +40,10 @@ func (m *tenantModel) newLocalPort(port *intent.Port, hypervisor uint32) localPo
 		roots = append(roots, m.getPartition(entry.PartitionRules, group.Number).fragment)
 	}
 	return localPort{context: entry.PortNetwork{Slot: port.GetSlot(hypervisor), Network: port.Network, Tenant: port.Tenant}, roots: roots}
+}
+
+func newLocalGateway(router *intent.Router, hypervisor uint32, root *fragment) localPort {
+	return localPort{context: entry.PortNetwork{Slot: router.Gateway.GetSlot(hypervisor)}, router: router, hypervisor: hypervisor, roots: []*fragment{root}}
 }
 
 // recordLocalPort starts or ends the span of port.
@@ -227,25 +234,29 @@ func (p *pendingViews) updateInactivePorts(batch *history.Batch, older, newer st
 			continue
 		}
 		earlier, wasInactive := former[slot]
-		if _, existed := previousPorts[slot]; existed && !wasInactive || port.context.Network == 0 {
+		if _, existed := previousPorts[slot]; existed && !wasInactive {
 			p.report(KindWrongTable, "%s deferred flows at version %d that its active port or gateway in slot %d needs", p.hypervisor, batch.Version, slot)
 		}
 		if wasInactive {
 			port.first = earlier.first
 		}
-		if p.inactive[slot] = port; !wasInactive || earlier.context != port.context {
+		if p.inactive[slot] = port; port.router == nil && (!wasInactive || earlier.context != port.context) {
 			writeCount -= int64(len(compileContext(port)))
 		}
 	}
 	for slot, earlier := range former {
+		// Another entry can take over flows of a gateway. That is no change of the expected table, but the switch lacked them.
+		if earlier.router != nil && earlier.router != ports[slot].router {
+			writeCount += int64(len(compileContext(earlier)))
+		}
 		if _, isInactive := p.inactive[slot]; isInactive {
 			continue
 		}
 		p.arrivals[earlier.first] = batch.Time
-		if port, exists := ports[slot]; !exists {
+		if port, exists := ports[slot]; !exists && earlier.router == nil {
 			writeCount -= int64(len(compileContext(earlier)))
-		} else if port.context == earlier.context {
-			writeCount += int64(len(compileContext(earlier)))
+		} else if exists && (port.context == earlier.context || port.router != nil || earlier.router != nil) {
+			writeCount += int64(len(compileContext(port)))
 		}
 	}
 	return writeCount
@@ -269,6 +280,20 @@ func (p *pendingViews) markAwaitedViews(port localPort, at step) (isInactive boo
 }
 
 // compileContext returns the flows that an inactive port lacks.
-func compileContext(port localPort) []flow.Flow {
-	return compilers[intent.SupportedFeatureVersion].AppendFlows(nil, entry.Record{Entry: port.context.Encode()})
+func compileContext(port localPort) (flows []flow.Flow) {
+	compiler := compilers[intent.SupportedFeatureVersion]
+	if port.router == nil {
+		return compiler.AppendFlows(nil, entry.Record{Entry: port.context.Encode()})
+	}
+	id := entry.NewPartitionID(entry.PartitionLocalPorts, port.hypervisor)
+	emit := func(emitted entry.Entry) {
+		if kind := emitted.Kind(); kind == entry.KindLocalGateway || kind == entry.KindIPv6LocalGateway {
+			flows = compiler.AppendFlows(flows, entry.Record{Partition: id, Entry: emitted})
+		}
+	}
+	emitGatewayEntries(port.router, id, emit)
+	if !port.router.Gateway.GetIPv6().IsZero() {
+		emitIPv6Gateway(port.router, id, emit)
+	}
+	return flows
 }

@@ -117,12 +117,20 @@ func runSlicedAgents(t *testing.T, seed uint64, plantDefect func(*slicedAgent, *
 
 func TestSlicedViewsAreExact(t *testing.T) {
 	t.Parallel()
-	sliceCount := 0
+	sliceCount, inactiveCounts := 0, map[entry.Kind]int{}
 	for seed := range uint64(30) {
-		s := runSlicedAgents(t, seed, func(_ *slicedAgent, next *slicing.Write) { sliceCount += int(min(next.SliceOf, 1)) })
+		s := runSlicedAgents(t, seed, func(a *slicedAgent, next *slicing.Write) {
+			sliceCount += int(min(next.SliceOf, 1))
+			for _, kind := range [...]entry.Kind{entry.KindLocalGateway, entry.KindIPv6LocalGateway} {
+				if _, found := a.findInactive(kind); found {
+					inactiveCounts[kind]++
+				}
+			}
+		})
 		assertViolations(t, Check(s.buildRun(), Options{Seed: seed}))
 	}
 	require.Greater(t, sliceCount, 1000)
+	require.Len(t, inactiveCounts, 2, "kinds of gateways that have waited for a slice")
 }
 
 // A restarted agent numbers its views from 1 again, and a new view must not inherit the partitions of a closed one.
@@ -136,10 +144,14 @@ func TestReusedViewIDsAreNoViolation(t *testing.T) {
 	assertViolations(t, Check(s.buildRun(), Options{}))
 }
 
-// findInactivePort returns the entry.PortNetwork of a port that waits for a slice.
-func (a *slicedAgent) findInactivePort() (entry.Record, bool) {
+// findInactive returns the record of kind of a port or a gateway that waits for a slice.
+func (a *slicedAgent) findInactive(kind entry.Kind) (entry.Record, bool) {
 	for _, record := range a.records {
-		if record.Kind() == entry.KindPortNetwork && slices.Contains(a.scheduler.ListInactiveSlots(), record.PortNetwork().Slot) {
+		slot := record.LocalGateway().Slot
+		if kind == entry.KindPortNetwork {
+			slot = record.PortNetwork().Slot
+		}
+		if record.Kind() == kind && slices.Contains(a.scheduler.ListInactiveSlots(), slot) {
 			return record, true
 		}
 	}
@@ -149,11 +161,11 @@ func (a *slicedAgent) findInactivePort() (entry.Record, bool) {
 func TestDefectsOfSlicesAreFound(t *testing.T) {
 	t.Parallel()
 	// activateEarly writes each such port once, so that only its time is wrong.
-	activateEarly := func(isInSlice bool) func(*slicedAgent, *slicing.Write) {
+	activateEarly := func(kind entry.Kind, isInSlice bool) func(*slicedAgent, *slicing.Write) {
 		isActive := map[entry.Record]bool{}
 		return func(a *slicedAgent, next *slicing.Write) {
 			next.Added = slices.DeleteFunc(next.Added, func(record entry.Record) bool { return isActive[record] })
-			if port, found := a.findInactivePort(); found && (next.SliceOf != 0) == isInSlice && len(isActive) == 0 {
+			if port, found := a.findInactive(kind); found && (next.SliceOf != 0) == isInSlice && len(isActive) == 0 {
 				next.Added, isActive[port] = append(next.Added, port), true
 			}
 		}
@@ -164,8 +176,8 @@ func TestDefectsOfSlicesAreFound(t *testing.T) {
 		expected    Kind
 		message     string
 	}{
-		"a port is active from the first batch": {activateEarly(false), KindWrongTable, "has a table with digest"},
-		"a slice activates a port":              {activateEarly(true), KindWrongTable, "in a slice"},
+		"a port is active from the first batch": {activateEarly(entry.KindPortNetwork, false), KindWrongTable, "has a table with digest"},
+		"a slice activates a port":              {activateEarly(entry.KindPortNetwork, true), KindWrongTable, "in a slice"},
 		"a slice is lost": {func(_ *slicedAgent, next *slicing.Write) {
 			if next.SliceOf != 0 {
 				next.Added = nil
@@ -198,7 +210,7 @@ func TestWaitBeforeTheLastSliceIsPremature(t *testing.T) {
 	t.Parallel()
 	var waits []history.Wait
 	s := runSlicedAgents(t, 1, func(a *slicedAgent, next *slicing.Write) {
-		if _, found := a.findInactivePort(); found && len(next.Opened) > 0 {
+		if _, found := a.findInactive(entry.KindPortNetwork); found && len(next.Opened) > 0 {
 			waits = append(waits, history.Wait{Version: a.fence.Version})
 		}
 	})
