@@ -20,11 +20,7 @@ func TestConnectionsMigrateToASwitchThatGetsTheViewInSlices(t *testing.T) {
 	clustertest.RunInParallel(t)
 	s := newSite(t)
 	operations := append(newTenant("red"), newGroup("red", "members", &holdfastv1.SecurityRule{Direction: "ingress", RemoteGroup: "members"}, &holdfastv1.SecurityRule{Direction: "egress"})...)
-	operations = append(operations, intenttest.Put(&holdfastv1.Network{Id: "large", Tenant: "red", Cidrs: []string{"10.9.0.0/16"}}))
-	for index, ip := 0, netip.MustParseAddr("10.9.1.0"); index < 3*slicing.DefaultSliceSize; index, ip = index+1, ip.Next() {
-		operations = append(operations, intenttest.Put(newPort("large", ip, "", "members")))
-	}
-	s.applyIntent(t, operations...)
+	s.applyIntent(t, append(operations, newLargeNetwork("members")...)...)
 	server, client := s.addMachine(t, 0, "large", "10.9.0.10", "members"), s.addMobileMachine(t, "large", "10.9.0.11", "members")
 	connection := client.requireConnection(t, server, 80)
 
@@ -44,4 +40,31 @@ func TestConnectionsMigrateToASwitchThatGetsTheViewInSlices(t *testing.T) {
 		return !strings.Contains(s.hosts[1].MustRun(t, "ovs-ofctl -O OpenFlow14 dump-flows br-int table=33"), "ct_nw_src=10.9.")
 	})
 	s.waitForCommand(t, 0, "2 of 2 switches match", "verify")
+}
+
+// The holder forwards until the new candidate has the whole routing domain.
+func TestGatewayMovesToASwitchThatGetsTheViewInSlices(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newGatewaySite(t, 2)
+	s.moveGateway(t, 0)
+	routerIP := netip.MustParseAddr("10.9.0.1")
+	s.router.Interfaces = append(s.router.Interfaces, &holdfastv1.RouterInterface{Network: "large", Ip: routerIP.String(), Mac: getMAC(routerIP)})
+	s.applyIntent(t, append(newLargeNetwork("red-open"), intenttest.Put(s.router))...)
+	guest := s.addMachine(t, 0, "red-1", "10.0.1.10", "red-open")
+	opener, acceptor := guest.openPair(t, s.remote, 5000)
+
+	s.moveGateway(t, 1, 0)
+	require.Zero(t, s.countHeld(t, 0))
+	require.True(t, canSend(acceptor, opener, deliveryTimeout))
+	s.requireSource(t, guest, gatewayIP)
+	s.waitForCommand(t, 0, "2 of 2 switches match", "verify")
+}
+
+// newLargeNetwork returns the network "large" of the tenant red, with enough ports in group for three slices.
+func newLargeNetwork(group string) []*holdfastv1.Operation {
+	operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.Network{Id: "large", Tenant: "red", Cidrs: []string{"10.9.0.0/16"}})}
+	for index, ip := 0, netip.MustParseAddr("10.9.1.0"); index < 3*slicing.DefaultSliceSize; index, ip = index+1, ip.Next() {
+		operations = append(operations, intenttest.Put(newPort("large", ip, "", group)))
+	}
+	return operations
 }
