@@ -67,9 +67,7 @@ type connection struct {
 	// job is nil unless the connection is in sender.changes, and scheduledTime is then the earliest release of its changes.
 	job           *job
 	scheduledTime time.Time
-	// phase, from 1 to phaseCount, is assigned at the first staggered change.
-	phase    uint8
-	isUrgent bool // The connection is in sender.urgent.
+	isUrgent      bool // The connection is in sender.urgent.
 	// isWriting means that a round has an output for the connection, and isSkipped that another has been due meanwhile.
 	isWriting, isSkipped bool
 	// lossProbeTime identifies the valid entry of sender.lossProbes.

@@ -152,15 +152,11 @@ func (s *sender) scheduleChange(now time.Time, tenant uint32) {
 	if width == 0 {
 		return
 	}
-	release, deadline, interval := s.tenants.AddChange(now, tenant, width, s.pacer.GetRate())
+	release, deadline, _ := s.tenants.AddChange(now, tenant, width, s.pacer.GetRate())
 	if len(s.changed) == 0 {
 		return
 	}
-	if interval >= minStaggeredInterval {
-		release = s.addStaggered(now, release, deadline, interval)
-	} else {
-		s.changes.add(now, release, deadline, s.changed...)
-	}
+	s.changes.add(now, release, deadline, s.changed...)
 	clear(s.changed)
 	s.changed = s.changed[:0]
 	if !release.After(now) {

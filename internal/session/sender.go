@@ -38,7 +38,6 @@ type sender struct {
 	connections []*connection
 	// changed has the connections that the version in progress has changed.
 	changed []*connection
-	stagger stagger
 	changes changeQueue
 	// urgent has the connections whose frames need no budget.
 	urgent timedQueue
