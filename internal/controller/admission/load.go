@@ -28,6 +28,8 @@ const (
 	// and to proportionally more beside fewer. At minLogRate they keep the log busy for 12% of the time.
 	minLogRate    = 20_000
 	busyLightRate = 1000
+	// A shortage multiplies it by at most minRateDecay per sample.
+	minRateDecay = 0.95
 	// Any other shortage lowers it to minRateFactor of that.
 	minRateFactor = 1.0 / 16
 	// A few slow switches delay the other tenants' wide changes, but may have another cause. They lower the rate by
@@ -81,8 +83,8 @@ type loadEstimator struct {
 	// These are the remaining parts of contentionTimeout, shortageTimeout, tailTimeout and graceTimeout.
 	contendedFor, shortFor, slowTailFor, graceFor time.Duration
 	graceRate                                     float64
-	// isShort says that a resource was short in the last sample.
-	isShort bool
+	// isShort says that a resource was short in the last sample, and isAtMinRate that heavyRate could not fall for it.
+	isShort, isAtMinRate bool
 	// caution is cautionTimeout for each recent shortage, less the time since.
 	caution time.Duration
 	// allowanceLimit is infinite unless a shortage was severe recently.
@@ -136,7 +138,7 @@ func (l *loadEstimator) limitByMasterLag(elapsed, lag time.Duration, others pres
 	if !l.masters.isActive() {
 		return false
 	}
-	l.isShort, l.shortFor = lag > maxLag, l.masters.activeFor
+	l.isShort, l.isAtMinRate, l.shortFor = lag > maxLag, false, l.masters.activeFor
 	lightRate := l.lightWork.lastRate
 	if !wasActive { // Much of it is about to become heavy.
 		lightRate = l.sampledLightWork.lastRate
@@ -148,7 +150,7 @@ func (l *loadEstimator) limitByMasterLag(elapsed, lag time.Duration, others pres
 // adjustLimits is called once per sample.
 func (l *loadEstimator) adjustLimits(gauge *pressureGauge) {
 	current := gauge.getSustained()
-	wasShort := l.isShort
+	wasShort, previousRate := l.isShort, l.heavyRate
 	l.isShort = current.getMax() > 1
 	l.adjustAllowance(current)
 	isWide := l.heavyWork.rate > 2*l.heavyLogWork.rate
@@ -183,10 +185,11 @@ func (l *loadEstimator) adjustLimits(gauge *pressureGauge) {
 		if l.graceFor > 0 {
 			minRate = max(minRate, l.graceRate)
 		}
-		l.heavyRate = max(l.heavyRate*min(max(math.Pow(current.getMax(), -0.25), 0.5), 0.95), minRate)
+		l.heavyRate = max(l.heavyRate*min(max(math.Pow(current.getMax(), -0.25), 0.5), minRateDecay), minRate)
 	}
 	// Otherwise an ordinary tenant that one burst has made heavy could never empty its queue.
 	l.heavyRate = max(l.heavyRate, l.sampledLightWork.rate/2)
+	l.isAtMinRate = l.isShort && l.graceFor == 0 && l.heavyRate > previousRate*minRateDecay
 }
 
 // adjustAllowance makes the largest of many light tenants heavy if together they overload the cluster.

@@ -15,6 +15,8 @@ const (
 	maxDeliveryDelay = 20 * time.Millisecond
 	maxBaseDelay     = 30 * time.Millisecond
 	maxIdleDelay     = 250 * time.Millisecond
+	// maxClusterBacklog is for the reports of the other controllers. Each holds for ten samples, so it must be beyond their noise.
+	maxClusterBacklog = 100 * time.Millisecond
 
 	// maxSenderPressure leaves a margin, because a sender that lowers its rate delays the wide changes of all tenants.
 	maxSenderPressure = 0.5
@@ -40,6 +42,8 @@ type Measurements struct {
 	// DeliveryDelay is how far the senders and the switches are behind this replica, at the 90th
 	// percentile of the switches, and TailDeliveryDelay at the 99th.
 	DeliveryDelay, TailDeliveryDelay time.Duration
+	// clusterBacklog is the median DeliveryDelay of the controllers with sessions.
+	clusterBacklog time.Duration
 	// MasterLag is how far the median master's apply loop and sender are behind the commit.
 	MasterLag time.Duration
 	// SenderPressure is above 1 while the sender lowers its packet rate to leave CPU time to the apply loop.
@@ -77,29 +81,33 @@ type pressureGauge struct {
 	hasSlowTail bool
 	// maxGrowth keeps the next sample of the heavy rate within the limits.
 	maxGrowth float64
-	// hasIdleDelivery says that both are below idlePressure of those limits, and tailPressure is the higher ratio.
+	// hasIdleDelivery says that both are below idlePressure of those limits, and that the other controllers
+	// are below maxDeliveryDelay. tailPressure is the higher of the two ratios.
 	hasIdleDelivery bool
 	tailPressure    float64
 	baseDelay       recentMinimum
+	residual        residualDelay
 }
 
-func (g *pressureGauge) addSample(now time.Time, elapsed time.Duration, measured Measurements, hasLightTenants bool) {
+func (g *pressureGauge) addSample(now time.Time, elapsed time.Duration, measured Measurements, hasLightTenants, isAtMinRate bool) {
 	g.baseDelay.addSample(now, min(measured.DeliveryDelay, maxBaseDelay))
 	g.previous, g.latest = g.latest, pressure{
 		log:      measured.ReplicaBacklog.Seconds() / maxIdleDelay.Seconds(),
-		delivery: measured.DeliveryDelay.Seconds() / maxIdleDelay.Seconds(),
+		delivery: max(measured.DeliveryDelay, measured.clusterBacklog).Seconds() / maxIdleDelay.Seconds(),
 		outcomes: measured.OutcomePressure,
 	}
 	g.maxGrowth = math.Inf(1)
 	tailPressure := max((measured.TailDeliveryDelay-g.baseDelay.getMinimum()).Seconds()/maxDeliveryDelay.Seconds(), measured.SenderPressure/maxSenderPressure)
-	g.hasSlowTail, g.hasIdleDelivery = hasLightTenants && min(tailPressure, g.tailPressure) > 1, tailPressure < idlePressure
+	g.hasSlowTail = hasLightTenants && min(tailPressure, g.tailPressure) > 1
+	g.hasIdleDelivery = tailPressure < idlePressure && max(measured.clusterBacklog, measured.MasterLag)-g.baseDelay.getMinimum() < maxDeliveryDelay
 	g.tailPressure = tailPressure
 	if hasLightTenants {
 		seconds := max(elapsed, sampleInterval).Seconds()
 		g.latest.log = max(measured.BatchSeconds/seconds/maxApplyUtilization, measured.SquaredBatchSeconds/seconds/maxApplyWait.Seconds(),
 			measured.ReplicaBacklog.Seconds()/maxReplicaBacklog.Seconds())
 		g.maxGrowth = max(busyGrowth, busyApplyUtilization*seconds/max(measured.BatchSeconds, math.SmallestNonzeroFloat32))
-		g.latest.delivery = (measured.DeliveryDelay - g.baseDelay.getMinimum()).Seconds() / maxDeliveryDelay.Seconds()
+		excessDelay := g.residual.subtractFrom(measured.DeliveryDelay-g.baseDelay.getMinimum(), isAtMinRate)
+		g.latest.delivery = max(excessDelay.Seconds()/maxDeliveryDelay.Seconds(), measured.clusterBacklog.Seconds()/maxClusterBacklog.Seconds())
 	}
 }
 

@@ -301,9 +301,9 @@ func (s *Scheduler[Item]) Run(ctx context.Context) {
 }
 
 func (s *Scheduler[Item]) addSample(now time.Time, elapsed time.Duration, measured Measurements) {
-	measured.DeliveryDelay = max(measured.DeliveryDelay, s.clusterBacklog)
+	measured.clusterBacklog = s.clusterBacklog
 	s.load.sampleMeters(elapsed)
-	s.gauge.addSample(now, elapsed, measured, s.load.contendedFor > 0)
+	s.gauge.addSample(now, elapsed, measured, s.load.contendedFor > 0, s.load.isAtMinRate)
 	if !s.load.limitByMasterLag(elapsed, measured.MasterLag, s.gauge.getSustained(), s.heavyTenantCount) {
 		s.load.adjustLimits(&s.gauge)
 	}

@@ -296,6 +296,36 @@ func TestDistantSwitchesAreNoShortage(t *testing.T) {
 	assert.Less(t, c.maxLatency[1], 10*time.Millisecond)
 }
 
+func TestDelayWithAnotherCauseDoesNotHoldALargeTenantForGood(t *testing.T) {
+	skipLongSimulation(t)
+	c := runCluster(t, 1, 14*time.Second, func(c *testCluster) {
+		c.measureFrom = c.measureFrom.Add(10 * time.Second)
+		c.startLightLoad()
+		c.startOpenLoop(1, 1000, wideCost)
+		c.tasks.Go(func() {
+			time.Sleep(time.Second)
+			for count, ticks := 0, time.Tick(300*time.Millisecond); c.ctx.Err() == nil; <-ticks {
+				c.mutex.Lock()
+				c.backlog, count = time.Duration(45+10*(count%3))*time.Millisecond, count+1
+				c.mutex.Unlock()
+			}
+		})
+	})
+	assert.Less(t, c.maxLatency[1], 10*time.Millisecond)
+}
+
+func TestControllerWithoutSessionsAdmitsByTheMedianBacklog(t *testing.T) {
+	const small, large = 60 * time.Millisecond, 300 * time.Millisecond
+	for median, ages := range map[time.Duration][]time.Duration{small: {small, time.Minute, 0}, large: {large, large, 0}} {
+		c := runCluster(t, 1, 2*time.Second, func(c *testCluster) {
+			c.startLightLoad()
+			c.startOpenLoop(1, 1000, wideCost)
+			time.AfterFunc(time.Second, func() { c.schedulers[0].SetClusterBacklogs(ages) })
+		})
+		assert.Equal(t, median == large, c.maxLatency[1] > 10*time.Millisecond, "median %v", median)
+	}
+}
+
 func TestManyMediumTenantsThatOverloadTheSwitchesAreSlowed(t *testing.T) {
 	const seconds, tenantCount = 5, 40
 	c := runCluster(t, 1, seconds*time.Second, func(c *testCluster) {
