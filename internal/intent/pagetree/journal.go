@@ -34,7 +34,9 @@ func (t *Tree) TakeWrites() (encoded []byte, isComplete bool) {
 	if j := t.journal; j != nil && j.tree == t {
 		encoded, isComplete = j.data, j.writeCount == t.writeCount
 	}
-	t.journal = &journal{tree: t, writeCount: t.writeCount}
+	// A buffer that grows by appends allocates five times its size, and the executing goroutine would copy all of that.
+	const maxReservedBytes = 4 << 20
+	t.journal = &journal{tree: t, writeCount: t.writeCount, data: make([]byte, 0, min(len(encoded)+len(encoded)/8, maxReservedBytes))}
 	return encoded, isComplete
 }
 
