@@ -23,6 +23,8 @@ const (
 	// A controller with spare capacity admits transferRate agents per second, which is slow enough for its lag to end
 	// that in time. One without admits failedTransferRate, which serves the few whose own path has failed.
 	transferRate, failedTransferRate = 200, 5
+	// A controller has many arrivals while it starts a session for every arrivalDivisor of them in a second.
+	arrivalDivisor = 10
 	// saturationFeatureVersion is active only once every controller admits transfers.
 	saturationFeatureVersion = 5
 )
@@ -42,7 +44,8 @@ type scanSample struct {
 	// isEnabled means that saturationFeatureVersion is active.
 	isEnabled bool
 	// canUnweightedReplace is protocol.CanUnweightedReplace for the placement.
-	canUnweightedReplace bool
+	canUnweightedReplace       bool
+	sessionCount, startedCount uint64
 }
 
 // reportedLoad is another controller's load.
@@ -95,7 +98,10 @@ func (srv *Server) recordScan(now time.Time, unsentAge time.Duration) {
 			weightedCount++
 		}
 	}
-	srv.load.lastScan.Store(&scanSample{now, unsentAge, srv.featureVersion >= saturationFeatureVersion, protocol.CanUnweightedReplace(weightedCount, len(srv.placement))})
+	srv.load.lastScan.Store(&scanSample{
+		now, unsentAge, srv.featureVersion >= saturationFeatureVersion, protocol.CanUnweightedReplace(weightedCount, len(srv.placement)),
+		uint64(len(srv.sessions)), srv.statistics.SessionsStarted,
+	})
 }
 
 // sampleLoad runs until ctx ends.
@@ -103,6 +109,8 @@ func (srv *Server) sampleLoad(ctx context.Context) {
 	s := &srv.load
 	var tracker saturation.Tracker
 	var publicationCount uint64
+	// startedCounts has the samples of the last second.
+	startedCounts := make([]uint64, time.Second/saturation.SampleInterval)
 	for progressAt := time.Now(); wait.Sleep(ctx, saturation.SampleInterval) == nil; {
 		now, scan := time.Now(), s.lastScan.Load()
 		var backlog, applyBacklog time.Duration
@@ -114,11 +122,13 @@ func (srv *Server) sampleLoad(ctx context.Context) {
 		}
 		// A scan that is overdue waits for the lock, like the changes.
 		unsentAge := scan.unsentAge + max(0, now.Sub(scan.measuredAt)-2*protocol.HeartbeatInterval)
+		startedCounts = append(startedCounts[1:], scan.startedCount)
 		sample := saturation.Sample{
-			Lag: backlog + unsentAge, StuckDuration: now.Sub(progressAt), HasWeight: !srv.isLeaving(), Others: srv.listOtherLoads(now),
+			HasArrivals: scan.startedCount-startedCounts[0] > scan.sessionCount/arrivalDivisor,
+			Lag:         backlog + unsentAge, StuckDuration: now.Sub(progressAt), HasWeight: !srv.isLeaving(), Others: srv.listOtherLoads(now),
 		}
 		if scan.isEnabled {
-			sample.LocalLag = applyBacklog + unsentAge
+			sample.LocalLag, sample.ApplyLag = applyBacklog+unsentAge, applyBacklog
 		}
 		state := tracker.Update(now, sample)
 		s.state.Store(state)

@@ -22,11 +22,14 @@ const (
 
 	// FullShare is the Share of a controller that keeps all of its agents.
 	FullShare = 8
-	// A controller whose lag is above MaxLag plus outlierFactor times the others' median lowers its share by one in each
-	// sheddingInterval, unless it falls by 1/drainDivisor of the elapsed time. That median is the highest of the last medianMemory.
-	outlierFactor                  = 3
+	// A controller is an outlier if its lag is above minSheddingLag plus outlierFactor times the others' median, and at most
+	// 1/saturatedDivisor of them are saturated. That median is the highest of the last medianMemory.
+	minSheddingLag, medianMemory    = 250 * time.Millisecond, 2 * time.Second
+	outlierFactor, saturatedDivisor = 3, 4
+	// An outlier lowers its share by one in each sheddingInterval, unless the lag falls by 1/drainDivisor of the elapsed time.
 	sheddingInterval, drainDivisor = 250 * time.Millisecond, 8
-	medianMemory                   = 2 * time.Second
+	// If only its sender lags, by less than senderSheddingDelay, it waits that long and is half as fast. On shared hosts, most such lags end by themselves.
+	senderSheddingDelay = 1500 * time.Millisecond
 	// A lag that begins above minCatchUpLag is from a pause, a partition or a restart, and says nothing about the capacity.
 	minCatchUpLag = time.Second
 	// The share rises by one in each recovery interval in which the lag stays within MaxLag of that median. The interval grows
@@ -49,9 +52,13 @@ type Load struct {
 type Sample struct {
 	// Lag is Load.Lag. LocalLag is the part in which the change has arrived, and waits for this controller's work.
 	Lag, LocalLag time.Duration
+	// ApplyLag is the part of LocalLag in the apply loop.
+	ApplyLag time.Duration
 	// StuckDuration is the time for which the controller has had entries to apply, and has applied none.
 	StuckDuration time.Duration
 	HasWeight     bool
+	// HasArrivals means that many sessions have just started. Their snapshots are work that ends, and that a move would repeat.
+	HasArrivals bool
 	// Others has the controllers that report and have no verdict.
 	Others []Load
 }
@@ -75,9 +82,9 @@ func (s *State) Keeps(agentHash uint64) bool { return int(agentHash%FullShare) <
 // Tracker is one controller's history. The zero value has the full share.
 type Tracker struct {
 	// isCatchingUp means that the present lag has begun with an outage.
-	isCatchingUp          bool
-	laggingCount          int
-	laggedAt, saturatedAt time.Time
+	isCatchingUp                        bool
+	laggingCount                        int
+	laggingSince, laggedAt, saturatedAt time.Time
 	// peakMedian is the others' median lag at peakMedianAt.
 	peakMedian   time.Duration
 	peakMedianAt time.Time
@@ -93,6 +100,9 @@ type Tracker struct {
 func (t *Tracker) Update(now time.Time, sample Sample) *State {
 	if t.laggingCount++; sample.LocalLag <= MaxLag {
 		t.laggingCount = 0
+	}
+	if t.laggingCount <= 1 || sample.HasArrivals {
+		t.laggingSince = now
 	}
 	if t.laggingCount == 1 {
 		t.isCatchingUp = sample.Lag > minCatchUpLag
@@ -113,8 +123,12 @@ func (t *Tracker) Update(now time.Time, sample Sample) *State {
 		}
 	}
 	otherLags := slices.Clone(lags)
+	saturatedOtherCount := saturatedCount
 	if state.HasWeight {
 		otherLags = otherLags[:len(lags)-1]
+		if state.IsSaturated {
+			saturatedOtherCount--
+		}
 	}
 	state.IsShared, state.MedianLag = saturatedCount > max(1, len(lags)/2), computeLowerMedian(lags)
 	state.IsStuck = sample.StuckDuration > progressTimeout && !state.IsShared
@@ -124,11 +138,12 @@ func (t *Tracker) Update(now time.Time, sample Sample) *State {
 	if median := computeLowerMedian(otherLags); median >= t.peakMedian || now.Sub(t.peakMedianAt) > medianMemory {
 		t.peakMedian, t.peakMedianAt = median, now
 	}
-	isOutlier := len(otherLags) > 0 && !state.IsShared && !t.isCatchingUp && sample.LocalLag > MaxLag+outlierFactor*t.peakMedian
+	canOthersHelp := len(otherLags) > 0 && saturatedOtherCount <= len(otherLags)/saturatedDivisor
+	isOutlier := canOthersHelp && !t.isCatchingUp && sample.LocalLag > minSheddingLag+outlierFactor*t.peakMedian
 	if sample.LocalLag > MaxLag+t.peakMedian {
 		t.laggedAt = now
 	}
-	t.updateShare(now, sample.LocalLag, isOutlier)
+	t.updateShare(now, sample, isOutlier)
 	state.Share = FullShare - t.lostShare
 	return state
 }
@@ -142,9 +157,14 @@ func computeLowerMedian(lags []time.Duration) time.Duration {
 	return lags[(len(lags)-1)/2]
 }
 
-func (t *Tracker) updateShare(now time.Time, lag time.Duration, isOutlier bool) {
+func (t *Tracker) updateShare(now time.Time, sample Sample, isOutlier bool) {
+	lag := sample.LocalLag
 	t.peakLag, t.sampledAt = max(lag, t.peakLag-now.Sub(t.sampledAt)/drainDivisor), now
-	if isDraining := lag < t.peakLag; isOutlier && !isDraining && t.laggingCount >= confirmationCount && now.Sub(t.shedAt) >= sheddingInterval {
+	delay, interval := sheddingInterval, sheddingInterval
+	if sample.ApplyLag <= minSheddingLag && lag < senderSheddingDelay {
+		delay, interval = senderSheddingDelay, 2*sheddingInterval
+	}
+	if isDraining := lag < t.peakLag; isOutlier && !isDraining && now.Sub(t.laggingSince) >= delay && now.Sub(t.shedAt) >= interval {
 		t.lowerShare(now)
 	}
 	if t.lostShare > 0 && now.Sub(t.laggedAt) >= t.recoveryInterval && now.Sub(t.raisedAt) >= t.recoveryInterval {

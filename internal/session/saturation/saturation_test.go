@@ -16,6 +16,7 @@ type model struct {
 	capacity    float64
 	lag, maxLag time.Duration
 	others      []Load
+	hasArrivals bool
 	// reductionCount counts the samples that have lowered the share.
 	reductionCount int
 }
@@ -29,7 +30,7 @@ func (m *model) runFor(duration time.Duration) {
 		share := m.state.Share
 		m.now = m.now.Add(SampleInterval)
 		m.lag = max(0, m.lag+time.Duration(float64(SampleInterval)*(1-m.capacity/max(float64(share), 0.5))))
-		m.maxLag, m.state = max(m.maxLag, m.lag), m.Update(m.now, Sample{Lag: m.lag, LocalLag: m.lag, HasWeight: true, Others: m.others})
+		m.maxLag, m.state = max(m.maxLag, m.lag), m.Update(m.now, Sample{Lag: m.lag, LocalLag: m.lag, HasWeight: true, HasArrivals: m.hasArrivals, Others: m.others})
 		if m.state.Share < share {
 			m.reductionCount++
 		}
@@ -45,12 +46,12 @@ func TestSlowMasterKeepsTheShareThatItCanServe(t *testing.T) {
 	for _, capacity := range []float64{0.7, 2.5, 4.5, 6.5} {
 		m := newModel(capacity, current, current)
 		m.runFor(2 * time.Minute)
-		require.Less(t, m.maxLag, 2*time.Second)
+		require.Less(t, m.maxLag, 3500*time.Millisecond)
 		m.reductionCount, m.maxLag = 0, 0
 		m.runFor(10 * time.Minute)
 		require.InDelta(t, capacity, m.state.Share, 2)
 		require.LessOrEqual(t, m.reductionCount, 11, "capacity %v", capacity)
-		require.Less(t, m.maxLag, 300*time.Millisecond)
+		require.Less(t, m.maxLag, time.Second)
 		m.capacity = 2 * FullShare
 		m.runFor(FullShare * maxRecoveryInterval)
 		require.Equal(t, FullShare, m.state.Share)
@@ -125,4 +126,16 @@ func TestShareRecoversUnderALagThatTheOthersHaveToo(t *testing.T) {
 		m.state = m.Update(m.now, Sample{Lag: busy.Lag, LocalLag: busy.Lag, HasWeight: true, Others: []Load{busy, busy}})
 	}
 	require.Equal(t, FullShare, m.state.Share)
+}
+
+func TestTransientOrCommonLagLowersNoShare(t *testing.T) {
+	transient := newModel(0.5, current, current)
+	transient.runFor(time.Second)
+	transient.capacity = 2 * FullShare
+	arriving := newModel(2, current, current)
+	arriving.hasArrivals = true
+	for name, m := range map[string]*model{"transient": transient, "arriving": arriving, "common": newModel(2, saturated, saturated, current, current, current, current)} {
+		m.runFor(5 * time.Second)
+		require.Zero(t, m.reductionCount, name)
+	}
 }

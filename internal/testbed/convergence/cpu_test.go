@@ -62,8 +62,8 @@ func (m *cpuModel) waitForCore() {
 func (m *cpuModel) GetCPUTime() time.Duration { return time.Duration(m.usedTime.Load()) }
 
 func (m *cpuModel) ChargeTransactions(transactionCount int) {
-	if transactionCount > 0 && m.slowdownPercent.Load() != 0 {
-		m.compute(time.Duration(transactionCount) * (transactionCost + time.Duration(m.countAgents())*transactionCostPerAgent))
+	for ; transactionCount > 0 && m.slowdownPercent.Load() != 0; transactionCount-- {
+		m.compute(transactionCost + time.Duration(m.countAgents())*transactionCostPerAgent)
 	}
 }
 

@@ -116,7 +116,7 @@ func TestMasterThatFailsWhileAllAreSaturatedIsReplacedByAnotherMaster(t *testing
 	})
 }
 
-func TestStarvedMasterShedsAgentsInProportionAndRegainsThem(t *testing.T) {
+func TestStarvedMasterShedsAgentsAndRegainsThem(t *testing.T) {
 	simulateWithCPUCosts(t, func(w *world, masters []*controllerNode) {
 		starved := masters[0]
 		firstCount := w.countAgents(starved)
@@ -124,9 +124,12 @@ func TestStarvedMasterShedsAgentsInProportionAndRegainsThem(t *testing.T) {
 		shedding := w.observe(5 * time.Second)
 		assert.Less(t, shedding.maxDelay, time.Second)
 		assert.Less(t, shedding.lastDelay, 200*time.Millisecond)
-		assert.InDelta(t, 0.3, float64(w.countAgents(starved))/float64(firstCount), 0.25, "the share that it keeps")
+		assert.LessOrEqual(t, w.countAgents(starved), firstCount/2)
+		for _, h := range w.hypervisors {
+			assert.Contains(t, []string{"", "shed"}, h.getAgentStatus().LeaveReason, h.name)
+		}
 		setSlowdown(1, starved)
-		recovery := w.observe(15 * time.Second)
+		recovery := w.observe(20 * time.Second)
 		assert.Less(t, recovery.maxDelay, 200*time.Millisecond)
 		assert.Equal(t, firstCount, w.countAgents(starved))
 		assert.LessOrEqual(t, shedding.moveCount+recovery.moveCount, 2*firstCount, "moves")
