@@ -82,6 +82,7 @@ func newBenchFleetCommand() *cobra.Command {
 		logWriter := logbuffer.NewWriter(command.ErrOrStderr())
 		defer logWriter.Close()
 		slog.SetDefault(slog.New(slog.NewTextHandler(logWriter, nil)))
+		limitHeapToMachine()
 		return benchfleet.Serve(command.Context(), cluster, index)
 	})
 	return command

@@ -7,7 +7,8 @@ import (
 
 // GetBacklogAge returns how long the oldest change that a session has not been sent, or that its switch has not applied, has
 // waited, as of at most protocol.HeartbeatInterval ago. It is the 90th percentile over the live sessions with a snapshot, so a few
-// slow agents do not raise it. A switch's delay is that at its last report, which comes once a second. It takes no lock.
+// slow agents do not raise it. A switch's delay is that at its last report, which comes once a second.
+// It excludes getPlannedDelay, and takes no lock.
 func (srv *Server) GetBacklogAge() time.Duration { return time.Duration(srv.sender.backlogAge.Load()) }
 
 // GetTailBacklogAge is GetBacklogAge for the 99th percentile, which a wide change waits for.
@@ -64,6 +65,7 @@ func (c *connection) getUnsentSince() time.Time {
 // measureBacklog requires Server.mutex.
 func (s *sender) measureBacklog(now time.Time) {
 	s.backlogAges, s.unsentAges = s.backlogAges[:0], s.unsentAges[:0]
+	plannedDelay := s.getPlannedDelay(now)
 	for _, c := range s.connections {
 		if c.state != stateStreaming || c.isSilent(now) {
 			continue
@@ -71,12 +73,13 @@ func (s *sender) measureBacklog(now time.Time) {
 		c.lag.recordSentVersion(c.sentVersion, now)
 		var unsentAge time.Duration
 		if since := c.getUnsentSince(); !since.IsZero() {
-			unsentAge = max(0, now.Sub(since))
+			unsentAge = max(0, now.Sub(since)-plannedDelay)
 		}
-		s.backlogAges, s.unsentAges = append(s.backlogAges, max(unsentAge, c.lag.applyDelay)), append(s.unsentAges, unsentAge)
+		s.backlogAges, s.unsentAges = append(s.backlogAges, max(unsentAge, c.lag.applyDelay-plannedDelay)), append(s.unsentAges, unsentAge)
 	}
 	s.backlogAge.Store(int64(computePercentile(s.backlogAges, 90)))
 	s.tailBacklogAge.Store(int64(computePercentile(s.backlogAges, 99)))
+	s.hasSessions.Store(len(s.server.sessions) >= minLoadSessionCount)
 	s.unsentAge = computePercentile(s.unsentAges, 90)
 }
 

@@ -61,6 +61,9 @@ func (r *round) prepare() bool {
 		srv.mutex.Unlock()
 		return false
 	}
+	loadLimit := r.getLoadLimit(now)
+	r.pacer.SetLoadLimit(loadLimit)
+	isRedundant = isRedundant && loadLimit == 0
 	r.pacer.Refill(now, linkRate, len(srv.sessions))
 	r.policies[repairAsLink] = datagram.NewRepairPolicy(isRedundant, srv.GetSendDelay(), len(srv.sessions))
 	r.policies[repairAsLossyPath] = datagram.NewRepairPolicy(srv.packetLimiter.HasRoomForRedundancy(), srv.GetSendDelay(), len(srv.sessions))
@@ -313,6 +316,9 @@ func (r *round) appendSessionFrames(c *connection, now time.Time, status *protoc
 func (c *connection) admitChanges(now time.Time, hasBudget bool) bool {
 	switch {
 	case c.state != stateStreaming || c.transferring:
+	case c.server.sender.heavyLoad.isLimiting(now) && c.isSilent(now): // A scan finds it once it is heard again.
+		c.server.sender.changes.remove(c)
+		return false
 	case c.subscriber.IsLarge():
 		c.transferring, c.lag.transferStart = true, now
 		go c.server.transfer(c, causeLargeDelta, c.subscriber.GetQueuedSize(), 1, c.server.takeLargeDelta)

@@ -152,7 +152,10 @@ func (s *sender) scheduleChange(now time.Time, tenant uint32) {
 	if width == 0 {
 		return
 	}
-	release, deadline, _ := s.tenants.AddChange(now, tenant, width, s.pacer.GetRate())
+	release, deadline, interval := s.tenants.AddChange(now, tenant, width, s.pacer.GetRate())
+	if interval > 0 {
+		s.heavyLoad.addChange(now, width, s.tenants.DeliveryRate)
+	}
 	if len(s.changed) == 0 {
 		return
 	}

@@ -33,6 +33,8 @@ type sender struct {
 	signal                                chan struct{}
 	timer                                 *time.Timer
 	backlogAge, tailBacklogAge, sendDelay atomic.Int64
+	// hasSessions means at least minLoadSessionCount, as of backlogAge.
+	hasSessions atomic.Bool
 
 	// Server.mutex guards the following fields.
 	connections []*connection
@@ -48,6 +50,7 @@ type sender struct {
 	unsentAge time.Duration
 	pacer     egress.Pacer
 	tenants   egress.TenantTable
+	heavyLoad heavyLoad
 	// activeWriterCount counts the writers that have a round.
 	activeWriterCount int
 	// isThrottled means that changes wait for the budget, and that timer is set. New ones then wake no writer.

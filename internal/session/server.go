@@ -282,8 +282,13 @@ func (srv *Server) lockForPublish() (now time.Time, holdDuration time.Duration) 
 	return now, min(max(publishWaitFactor*now.Sub(start), minPublishDuration), maxPublishDuration)
 }
 
-// GetCPUPressure is egress.Pacer.GetCPUPressure. It takes no lock.
-func (srv *Server) GetCPUPressure() float64 { return srv.sender.pacer.GetCPUPressure() }
+// GetCPUPressure is egress.Pacer.GetCPUPressure, or 0 if the lowest rate would delay no delta, as on a voter without weight. It takes no lock.
+func (srv *Server) GetCPUPressure() float64 {
+	if !srv.sender.hasSessions.Load() {
+		return 0
+	}
+	return srv.sender.pacer.GetCPUPressure()
+}
 
 // RecordBatch is egress.Pacer.RecordBatch. It takes no lock.
 func (srv *Server) RecordBatch(duration time.Duration) { srv.sender.pacer.RecordBatch(duration) }

@@ -32,6 +32,7 @@ const (
 type Pacer struct {
 	// tokens is negative after a delta of more packets than were left.
 	packetRate, tokens float64
+	loadLimit          float64
 	// lastFastBatch is the last Refill at which the batches were not slow.
 	lastRefill, lastFastBatch time.Time
 	// batchDuration is the mean of the arguments of RecordBatch.
@@ -57,6 +58,9 @@ func (p *Pacer) GetCPUPressure() float64 {
 	return float64(p.batchDuration.Load()) / float64(slowBatchDuration)
 }
 
+// SetLoadLimit bounds the mean rate from the next Refill on, whatever the link allows. A packetRate of 0 ends that.
+func (p *Pacer) SetLoadLimit(packetRate float64) { p.loadLimit = packetRate }
+
 // Refill adds the tokens since its last call. linkRate is that of a PacketLimiter.
 func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) {
 	p.packetRate = linkRate
@@ -66,10 +70,18 @@ func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) {
 	} else if now.Sub(p.lastFastBatch) > minSlowDuration {
 		p.packetRate = min(linkRate, max(minCPURate, float64(sessionCount)/min(cpuBatchCount*batchDuration, MaxQueueTime/2).Seconds()))
 	}
+	if p.loadLimit > 0 {
+		p.packetRate = min(p.packetRate, p.loadLimit)
+	}
 	added, paid := now.Sub(p.lastRefill).Seconds()*p.packetRate, 0.0
 	p.unpaidCount = min(p.unpaidCount+float64(p.chargedCount.Swap(0)), maxUnpaidTime.Seconds()*p.packetRate)
 	if linkRate < getPeakRate(sessionCount) {
 		burst = 2 * RoundInterval.Seconds() * p.packetRate // A late round makes up for one other.
+	}
+	if p.loadLimit > 0 { // One change to all sessions may still leave at once.
+		burst = min(burst, float64(sessionCount)+2*RoundInterval.Seconds()*p.packetRate)
+	}
+	if linkRate < getPeakRate(sessionCount) || p.loadLimit > 0 {
 		paid = min(math.Floor(p.unpaidCount), maxChargedShare*added)
 		p.unpaidCount -= paid
 	} else {
