@@ -84,7 +84,7 @@ func (q *sharedQueue) packChangesAfter(baseVersion uint64) (chunks []entry.Chunk
 		return q.lastChunks, true
 	}
 	q.lastChunks, q.lastBaseVersion = q.lastChunks[:0], baseVersion
-	for start, end := q.findChangeAfter(baseVersion).position, q.log.GetEnd(); start < end; {
+	for start, end := q.listChangesAfter(baseVersion)[0].position, q.log.GetEnd(); start < end; {
 		step := 1 << bits.Len(uint((end-start)/(2*overlapDivisor)))
 		ranges, rangeEnd := &q.openRanges, end
 		if end-start > q.limits.maxRangeLength {
@@ -96,23 +96,24 @@ func (q *sharedQueue) packChangesAfter(baseVersion uint64) (chunks []entry.Chunk
 	return q.lastChunks, true
 }
 
-// canPatch reports whether the partition had digest at version, and the changes since are known and fewer than its entries. It only reads q.
+// canPatch reports whether the partition had digest at version or later, and the changes since are known and fewer than its entries. It only reads q.
 func (q *sharedQueue) canPatch(digest, version uint64) bool {
 	if version < q.droppedVersion || version >= q.lastVersion {
 		return false
 	}
-	first := q.findChangeAfter(version)
-	return first.previousDigest == digest && q.log.GetEnd()-first.position <= q.partition.entries.Len()
+	changes := q.listChangesAfter(version)
+	return q.log.GetEnd()-changes[0].position <= q.partition.entries.Len() &&
+		slices.ContainsFunc(changes, func(change changeStart) bool { return change.previousDigest == digest })
 }
 
-// findChangeAfter returns the first change after baseVersion, which must precede lastVersion. Most readers lack only a few.
-func (q *sharedQueue) findChangeAfter(baseVersion uint64) changeStart {
+// listChangesAfter returns the changes after baseVersion, which must precede lastVersion. Most readers lack only a few.
+func (q *sharedQueue) listChangesAfter(baseVersion uint64) []changeStart {
 	count := 1
 	for count < len(q.starts) && q.starts[len(q.starts)-count].version > baseVersion {
 		count *= 2
 	}
 	recent := q.starts[max(0, len(q.starts)-count):]
-	return recent[sort.Search(len(recent), func(index int) bool { return recent[index].version > baseVersion })]
+	return recent[sort.Search(len(recent), func(index int) bool { return recent[index].version > baseVersion }):]
 }
 
 func (q *sharedQueue) packRange(cache *[]packedRange, start, end int) []entry.Chunk {

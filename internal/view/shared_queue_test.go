@@ -139,6 +139,7 @@ func TestReturningAgentsShareThePatchOfABusyPartitionBeyondTheHistory(t *testing
 		agents[index].hypervisor = "hv-0"
 		agents[index].subscribe(store)
 		agents[index].takeSnapshot(t, store)
+		agents[index].version -= uint64(index % 2) // A switch may be behind its agent's input.
 	}
 	addEntries(changeCount)
 	for index := range agents {

@@ -118,8 +118,9 @@ func (s *Store) markSharedChanges() {
 	s.shared.changedSlots = 0
 }
 
-// findSharedSlot returns a free slot, else that of the queue that has been idle for longest, else -1.
-func (s *Store) findSharedSlot() int {
+// findSharedSlot returns a free slot, else that of the queue that has been idle for longest, else -1. Against a partition in viewCount
+// views, the time of one in more views counts less, so that a pause of a large tenant does not cost it its queues.
+func (s *Store) findSharedSlot(viewCount int) int {
 	found, maxDistance := -1, s.shared.limits.minIdleDistance
 	for slot, q := range s.shared.queues[:s.shared.limits.slotCount] {
 		if q == nil {
@@ -127,7 +128,8 @@ func (s *Store) findSharedSlot() int {
 		}
 		// The update in progress may have changed the partition, and not told its subscribers yet.
 		isChanged := s.shared.changedSlots.contains(slot) || q.summary != q.partition.getSummary()
-		if distance := s.history.getNextSequence() - q.partition.lastRecord; distance > maxDistance && !isChanged {
+		ratio := uint64(max(1, q.partition.views.Len()/viewCount))
+		if distance := (s.history.getNextSequence() - q.partition.lastRecord) / (ratio * ratio); distance > maxDistance && !isChanged {
 			found, maxDistance = slot, distance
 		}
 	}
@@ -136,7 +138,7 @@ func (s *Store) findSharedSlot() int {
 
 // openSharedQueue gives p, which its subscribers know with summary, a queue if it finds a slot.
 func (s *Store) openSharedQueue(p *partition, summary entry.Summary) bool {
-	slot := s.findSharedSlot()
+	slot := s.findSharedSlot(p.views.Len())
 	if slot < 0 {
 		return false
 	}
