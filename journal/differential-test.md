@@ -41,6 +41,8 @@ The uplinks are not connected, and a stall of 600 ms would move a gateway betwee
 | The oracle excused an opener's ICMP error under a shared group. Open vSwitch skips the move of the remote address for it, so the switch looked up the tenant of the local one. | Fixed in the pipeline; the exception is gone |
 | With two gateways on one host, the first outbound packet of a step was lost in 3 of 12 runs. I suspected the learned flows. | Nine packets had waited for one next hop, and the agent holds eight, as documented. The test sends eight at a time. |
 
+MTUs, provider ports and floating IPs on virtual IPs are final phases, so the earlier steps of each seed are unchanged. In 11 seeds of each family they found no fault in the flows, and one in the docs: no length is checked between two networks with the same MTU. Provider ports talk only to the outside, and the last two phases ignore ARP.
+
 ## Wrong guesses
 
 - Open vSwitch died in the middle of runs. It was `Pdeathsig`, which fires when the forking *thread* exits; killing an agent ends a thread. The daemons now start from a thread that never exits.

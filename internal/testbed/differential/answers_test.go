@@ -33,15 +33,20 @@ func (w world) findRouterAnswer(network string, p packet) []byte {
 			return answer.encodeFrames()[0]
 		}
 	}
-	if p.ttl > 1 {
+	const timeExceeded, fragmentationNeeded, timeExceededIPv6, packetTooBig = 0x0b00, 0x0304, 0x0300, 0x0200
+	mtu, typeAndCode, typeAndCodeIPv6 := w.findExceededMTU(network, p), uint16(timeExceeded), uint16(timeExceededIPv6)
+	if mtu != 0 {
+		typeAndCode, typeAndCodeIPv6 = fragmentationNeeded, packetTooBig
+		p.ttl-- // The length is checked after routing.
+	} else if p.ttl > 1 {
 		return nil
 	}
-	const timeExceeded = 0x0b00
+	quoted := p.encodeFrames()[0][14:]
 	answer.client, answer.id = netip.AddrPortFrom(netip.MustParseAddr(gateway.Ip), 0), 0
 	if p.isIPv6 {
-		return answer.encodeIPv6Frame(protocolICMPv6, answer.encodeICMPv6(0x0300, uint32(0), p.encodeFrames()[0][14:]))
+		return answer.encodeIPv6Frame(protocolICMPv6, answer.encodeICMPv6(typeAndCodeIPv6, mtu, quoted[:min(len(quoted), 1280-40-8)]))
 	}
-	message := setChecksum(encodeFields([]uint16{timeExceeded, 0, 0, 0}, p.encodeFrames()[0][14:]), 2, nil)
+	message := setChecksum(encodeFields(typeAndCode, uint16(0), mtu, quoted[:min(len(quoted), 576-20-8)]), 2, nil)
 	return encodeFields(answer.destinationMAC, answer.sourceMAC, uint16(ethTypeIPv4), answer.encodeIPv4Header(protocolNumbers["icmp"], len(message), 0), message)
 }
 

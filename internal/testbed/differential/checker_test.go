@@ -21,7 +21,7 @@ const (
 type statistics struct {
 	deliveredCount, droppedCount, undeterminedCount int
 	// The others are parts of deliveredCount.
-	statefulCount, fragmentedCount, duringChangeCount, inboundCount, outboundCount, gatewayReplyCount int
+	statefulCount, fragmentedCount, duringChangeCount, inboundCount, outboundCount, gatewayReplyCount, lengthErrorCount int
 }
 
 // checker sends probes and compares what all interfaces receive with the oracle's predictions.
@@ -37,6 +37,8 @@ type checker struct {
 	lastID uint16
 	// phase names what the test is doing, for a failure's message.
 	phase string
+	// ignoresARP is set once ports receive the announcements of a provider network or of a virtual IP.
+	ignoresARP bool
 }
 
 type sentProbe struct {
@@ -92,7 +94,7 @@ func (c *checker) checkWindow(probes []probe) {
 				received.frame = normalizeIPv6Frame(received.frame)
 			}
 			delete(missing, received)
-			if c.announcements[received] || received.frame == "" {
+			if c.announcements[received] || received.frame == "" || c.ignoresARP && received.frame[12:14] == string(encodeFields(uint16(ethTypeARP))) {
 				continue
 			}
 			if c.permitted[received] == 0 {
@@ -146,6 +148,9 @@ func (c *checker) countPrediction(p packet, expected prediction) (outcome string
 	}
 	if expected.deliveries[0].index == uplinkIndex {
 		c.outboundCount++
+	}
+	if p.isUnfragmentable && len(expected.deliveries[0].frame) != 14+p.getIPLength() {
+		c.lengthErrorCount++
 	}
 	if len(c.worlds) > 1 {
 		c.duringChangeCount++

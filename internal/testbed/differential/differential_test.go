@@ -113,6 +113,11 @@ func runSeed(t *testing.T, seed uint64, featureVersion uint32, isIPv6 bool) {
 	}
 	if featureVersion >= intent.FeatureVersion5 {
 		r.checkGateways()
+		r.checkMTUs()
+		r.checkProviderPorts()
+		if !isIPv6 {
+			r.checkVirtualIPs()
+		}
 	}
 
 	t.Logf("%+v", r.statistics)
@@ -142,6 +147,10 @@ func (r *run) changeWorld(name string, next world, withFault func(change func() 
 	r.runUnderTraffic(func() error { return withFault(func() error { return r.site.applyWorld(previous, next) }) })
 	r.endChange()
 	r.phase = "after " + name
+}
+
+func (r *run) changeWorldWithoutFault(name string, next world) {
+	r.changeWorld(name, next, func(change func() error) error { return change() })
 }
 
 // runUnderTraffic exchanges packets on the established connections, at least once, until action returns.

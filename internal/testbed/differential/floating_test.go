@@ -65,7 +65,14 @@ func (w world) findInboundPath(uplink vif, p packet) path {
 	if router := w.findGatewayRouter(p.destinationMAC); router != nil {
 		return w.findGatewayPath(router, uplink, p)
 	}
-	port := w.ports[w.floatingIPs[p.server.Addr().String()].GetPort()]
+	if found, isForPort := w.findProviderPath(uplink, p); isForPort {
+		return found
+	}
+	target := w.ports[w.floatingIPs[p.server.Addr().String()].GetPort()]
+	port := target
+	if holder := w.holders[w.getTenant(target)]; holder != "" && getFirstAddress(target) == virtualAddress {
+		port = w.ports[holder]
+	}
 	router, gateway := w.findGateway(port.GetNetwork())
 	isInside := w.isInside(router, p.client.Addr())
 	if !w.hasVersion4Flows {
@@ -74,7 +81,7 @@ func (w world) findInboundPath(uplink vif, p packet) path {
 	if gateway == nil || port.Hypervisor != uplink.getHypervisor() && port.MigrationTarget != uplink.getHypervisor() || isInside {
 		return path{}
 	}
-	p.server, p.sourceMAC, p.destinationMAC = netip.AddrPortFrom(getFirstAddress(port), p.server.Port()), gateway.Mac, port.Mac
+	p.server, p.sourceMAC, p.destinationMAC = netip.AddrPortFrom(getFirstAddress(target), p.server.Port()), gateway.Mac, port.Mac
 	return path{endpoint{vif: uplink, isUnfiltered: true}, w.findReceiver(port.Network, port.Mac), p}
 }
 

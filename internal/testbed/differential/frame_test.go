@@ -54,6 +54,8 @@ type packet struct {
 	// payloadSize is the even number of bytes in a UDP datagram.
 	payloadSize int
 	isIPv6      bool
+	// isUnfragmentable sets the don't-fragment flag of IPv4. The oracle checks only such packets against an MTU.
+	isUnfragmentable bool
 }
 
 func (p packet) String() string {
@@ -106,6 +108,9 @@ func (p packet) encodeFrames() (frames [][]byte) {
 		if p.isIPv6 {
 			frames = append(frames, p.encodeIPv6Fragment(protocol, payload[offset:end], flagsAndOffset))
 			continue
+		}
+		if p.isUnfragmentable {
+			flagsAndOffset |= 0x4000
 		}
 		frames = append(frames, encodeFields(p.destinationMAC, p.sourceMAC, uint16(ethTypeIPv4),
 			p.encodeIPv4Header(protocol, end-offset, flagsAndOffset), payload[offset:end]))

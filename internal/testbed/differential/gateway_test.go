@@ -23,7 +23,7 @@ func (r *run) checkGateways() {
 	require.NoError(r.t, r.site.prepareGateways())
 	for step := 0; step < minStepCount || step < maxStepCount && r.gatewayReplyCount == 0; step++ {
 		r.generator.changeWorld()
-		r.changeWorld(fmt.Sprint("gateways ", step), r.generator.assignGateways(), func(change func() error) error { return change() })
+		r.changeWorldWithoutFault(fmt.Sprint("gateways ", step), r.generator.assignGateways())
 		require.NoError(r.t, r.site.waitForHolders(r.worlds[0]))
 		if !r.worlds[0].isIPv6 {
 			r.checkRound()

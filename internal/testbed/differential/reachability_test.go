@@ -125,6 +125,9 @@ func listPaths(worlds []world, v vif, p packet) (paths []path) {
 		if p.isIPv6 {
 			sent.sourceMAC = port.Mac
 		}
+		if port.Network == providerNetwork {
+			sent.sourceMAC = getPhysicalMAC(port)
+		}
 		for _, routing := range worlds {
 			network, routed := routing.routePacket(port.Network, sent)
 			// The receiving stage is the costly one, and most combinations repeat its input.

@@ -34,13 +34,15 @@ type world struct {
 	hasVersion4Flows bool
 	// isIPv6 is described in ipv6_test.go.
 	isIPv6 bool
+	// holders has the ID of the port that holds virtualAddress, by tenant. Its guests decide that, not the operator.
+	holders map[string]string
 }
 
 func (w world) clone() world {
 	bindings := map[vif]string{}
 	maps.Copy(bindings, w.bindings)
 	return world{cloneResources(w.networks), cloneResources(w.groups), cloneResources(w.rules), cloneResources(w.routers), cloneResources(w.ports),
-		cloneResources(w.floatingIPs), bindings, w.hasVersion4Flows, w.isIPv6}
+		cloneResources(w.floatingIPs), bindings, w.hasVersion4Flows, w.isIPv6, maps.Clone(w.holders)}
 }
 
 func cloneResources[Resource proto.Message](resources map[string]Resource) map[string]Resource {
