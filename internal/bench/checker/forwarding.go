@@ -163,7 +163,9 @@ func (t *tracer) tracePair(sender, target *holdfastv1.Port) {
 func (t *tracer) traceConnection(sender *holdfastv1.Port, packet trace.Packet) {
 	t.clearConnections()
 	if floatingIP := t.expected.findFloatingIP(sender, packet); floatingIP != 0 {
-		if result, _ := t.sendPacket(sender, packet); result.Packet.SourceIP != floatingIP {
+		if !t.expected.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple, t.expected.hasVersion4Flows()) {
+			t.compareReceiver(sender, packet, nil) // It does not take the router's default route instead.
+		} else if result, _ := t.sendPacket(sender, packet); result.Packet.SourceIP != floatingIP {
 			t.violations.addf(KindWrongForwarding, "%v from port %q became %v (%v), expected the source %v", packet, sender.Id, result.Packet, result, floatingIP)
 		}
 		return

@@ -44,7 +44,7 @@ func (r *reachability) hasVirtualNextHop(sender *holdfastv1.Port, packet trace.P
 	return r.isVirtualIP(network, nextHop)
 }
 
-// findFloatingIP returns the address to which the source of packet is translated, or 0.
+// findFloatingIP returns the address to which the source of packet is translated if the rules of sender admit it, or 0.
 func (r *reachability) findFloatingIP(sender *holdfastv1.Port, packet trace.Packet) entry.IP {
 	owner := findPort(r.portsByNetwork[sender.Network], func(port *holdfastv1.Port) bool {
 		return (port.Hypervisor == sender.Hypervisor || port.MigrationTarget == sender.Hypervisor) && hasIP(port, packet.SourceIP)
@@ -55,7 +55,7 @@ func (r *reachability) findFloatingIP(sender *holdfastv1.Port, packet trace.Pack
 			continue
 		}
 		_, _, prefixLength := r.routePacket(r.routers[sender.Network], packet.DestinationIP)
-		if prefixLength <= 0 && !r.findDetachedCIDR(sender.Network, packet.SourceIP.Addr()).IsValid() && maySend(sender, packet) && r.admitsPacket(sender, "egress", packet.DestinationIP, packet.Tuple, r.hasVersion4Flows()) {
+		if prefixLength <= 0 && !r.findDetachedCIDR(sender.Network, packet.SourceIP.Addr()).IsValid() && maySend(sender, packet) {
 			return parseIP(floating.Ip)
 		}
 	}
