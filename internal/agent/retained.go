@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,8 +32,10 @@ const (
 type retainedInput struct {
 	directory    string // If it is empty, nothing is saved.
 	logger       *slog.Logger
-	file         *os.File // nil until the first save, and after a failure.
+	file         *os.File // nil until continueFile or the first save, and after a failure.
 	appendedSize int
+	// loadedSize is the size of the frames that load has applied.
+	loadedSize int
 	failed       bool
 	// frames has the received part of a snapshot or a delta, or is nil.
 	frames *[]byte
@@ -102,18 +105,23 @@ func (r *retainedInput) load(resumed *resumption) (*reconcile.Input, error) {
 	defer file.Close()
 	defer input.Detach()
 	reader := protocol.NewReader(file, protocol.MaxControllerFrameSize)
-	for {
+	for readSize, firstSize := 0, 0; ; {
 		frame, err := reader.ReadFrame()
 		if errors.Is(err, io.EOF) {
 			return input, nil
 		}
+		readSize += frame.GetSize()
 		if frame.Type == protocol.TypeSnapshotBegin {
 			input.Detach()
 		}
 		if err == nil && frame.Type == protocol.TypeHello {
 			err = checkFeatureMarker(frame.Payload)
 		} else if err == nil {
-			_, err = input.Receive(frame, func(change *reconcile.Change) { resumed.addChange(change, input.GetFence()) })
+			_, err = input.Receive(frame, func(change *reconcile.Change) {
+				firstSize = cmp.Or(firstSize, readSize)
+				r.loadedSize, r.appendedSize = readSize, readSize-firstSize
+				resumed.addChange(change, input.GetFence())
+			})
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", r.getPath(), err)
@@ -121,17 +129,31 @@ func (r *retainedInput) load(resumed *resumption) (*reconcile.Input, error) {
 	}
 }
 
-// save appends the frames of change, or rewrites the file if they do not suffice or the file has grown. It precedes
+// continueFile lets save append to what load has applied. After a failure, save rewrites the file.
+func (r *retainedInput) continueFile() {
+	file, err := os.OpenFile(r.getPath(), os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	r.file = file
+	if _, err := file.Seek(int64(r.loadedSize), io.SeekStart); err != nil || file.Truncate(int64(r.loadedSize)) != nil {
+		r.close()
+	}
+}
+
+// save appends the frames of change, or a patch if they do not suffice, or rewrites a file that has grown. It precedes
 // the write to the switch, so the saved input is never older than the table. After a failure no older input remains.
 func (r *retainedInput) save(input *reconcile.Input, change *reconcile.Change) {
 	defer r.discardFrames()
 	var err error
-	switch {
+	switch canAppend := r.file != nil && r.appendedSize <= maxAppendedSize && !slices.ContainsFunc(change.Added, isHost); {
 	case r.directory == "":
 	case change.IsReplayable && change.IsFirst:
 		err = r.replaceFile(encodeFeatureMarker(input), *r.frames)
-	case change.IsReplayable && r.file != nil && r.appendedSize <= maxAppendedSize && !slices.ContainsFunc(change.Added, isHost):
+	case change.IsReplayable && canAppend:
 		err = r.appendFrames(*r.frames)
+	case canAppend && len(change.Removed)+len(change.Added) <= int(input.GetSummary().Count)/2:
+		err = r.appendFrames(encodeSnapshot(input, encodePatch(input, change)))
 	default:
 		err = r.replaceFile(encodeFeatureMarker(input), encodeInput(input))
 	}
@@ -195,10 +217,31 @@ func (r *retainedInput) replaceFile(marker, frames []byte) error {
 }
 
 // encodeInput returns the frames of a full snapshot.
-func encodeInput(input *reconcile.Input) []byte {
+func encodeInput(input *reconcile.Input) []byte { return encodeSnapshot(input, input.Encode()) }
+
+// encodePatch returns the blocks of a snapshot that makes change, which has led to input.
+func encodePatch(input *reconcile.Input, change *reconcile.Change) []entry.Chunk {
+	var encoder entry.Encoder
+	for range input.Select(func(id entry.PartitionID) bool { encoder.Keep(id); return false }) {
+	}
+	for _, removed := range change.Removed {
+		if removed.IsWide() {
+			encoder.DeleteWide(removed.Partition, []entry.Entry{removed.Entry})
+		} else {
+			encoder.Delete(removed.Partition, []uint64{removed.Key})
+		}
+	}
+	for _, added := range change.Added {
+		encoder.Put(added.Partition, []entry.Entry{added.Entry})
+	}
+	return encoder.Finish()
+}
+
+// encodeSnapshot returns the frames of a snapshot with chunks that leads to input.
+func encodeSnapshot(input *reconcile.Input, chunks []entry.Chunk) []byte {
 	fence := input.GetFence()
 	begin := &protocol.SnapshotBegin{Cluster: fence.Cluster, Hypervisor: fence.Hypervisor, Epoch: fence.Epoch}
-	frames := appendAllBlocks(protocol.AppendMessage(nil, begin), input.Encode())
+	frames := appendAllBlocks(protocol.AppendMessage(nil, begin), chunks)
 	return protocol.AppendSnapshotEnd(frames, begin, fence.Version, fence.History, input.GetSummary())
 }
 

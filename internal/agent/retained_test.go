@@ -168,6 +168,41 @@ func TestSnapshotsThatDependOnEarlierFramesAreRetained(t *testing.T) {
 	receiveSnapshot(&encoder, summary)
 }
 
+// A rewrite of 300,000 entries would delay the first change by 40 ms.
+func TestFirstSnapshotAfterARestartIsAppended(t *testing.T) {
+	for _, isWide := range []bool{false, true} {
+		source, directory := &frameSource{isWide: isWide, records: map[uint64]entry.Record{}}, t.TempDir()
+		frames, path := source.encodeSnapshot(), filepath.Join(directory, retainedFileName)
+		for range 8 {
+			frames = append(frames, source.encodeDelta()...)
+		}
+		require.NoError(t, receiveFrames(openTestTable(t, directory), frames))
+		before, err := os.Stat(path)
+		require.NoError(t, err)
+		require.NoError(t, receiveFrames(openTestTable(t, directory), source.encodeSnapshot()))
+
+		// The answer to a sketch deletes an entry, and its frames cannot be replayed.
+		for _, stale := range source.listRecords()[:5] {
+			const seed = entry.Seed(7)
+			restarted := openTestTable(t, directory)
+			restarted.answerSketchRequest(&protocol.SketchRequest{Seed: uint64(seed)})
+			summary := restarted.input.GetSummary()
+			summary.Subtract(entry.NewSeed("cluster").Summarize(stale))
+			maps.DeleteFunc(source.records, func(_ uint64, record entry.Record) bool { return record == stale })
+			source.version++
+			var encoder entry.Encoder
+			encoder.DeleteFingerprints(testPartition, []uint64{seed.Fingerprint(stale.Entry)})
+			begin := &protocol.SnapshotBegin{Cluster: "cluster", Hypervisor: "hv-0", Epoch: source.version}
+			frames = appendAllBlocks(protocol.AppendMessage(nil, begin), encoder.Finish())
+			require.NoError(t, receiveFrames(restarted, protocol.AppendSnapshotEnd(frames, begin, source.version, 0, summary)))
+		}
+		after, err := os.Stat(path)
+		require.NoError(t, err)
+		require.True(t, os.SameFile(before, after))
+		require.ElementsMatch(t, source.listRecords(), slices.Collect(openTestTable(t, directory).input.All()))
+	}
+}
+
 func TestRetainedFileOfEachReleaseLoadsAndIsContinued(t *testing.T) {
 	for _, release := range []string{"263e271", "abd0186"} {
 		directory := t.TempDir()

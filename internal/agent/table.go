@@ -96,6 +96,7 @@ func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logge
 	if err == nil && loaded.GetFence().IsPinned() {
 		if err = target.GetState().Fence.Admit(loaded.GetFence()); err == nil {
 			t.input = loaded
+			t.retained.continueFile()
 			t.resumeWrites(resumed)
 		}
 	}
