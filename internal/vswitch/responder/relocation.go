@@ -173,17 +173,31 @@ func (r *Relocation) readResidents(local *localView) (residents map[portIdentity
 			owners[portIdentity{Network: port.network, MAC: port.mac}] = port.ipv6Owner
 		}
 	}
+	// The read blocks the view, so these two spare most of its entries a map lookup.
+	var hasLocalSuffix [1 << 12]bool
+	var completePartition entry.PartitionID
+	for identity := range owners {
+		hasLocalSuffix[int(identity.MAC)%len(hasLocalSuffix)] = true
+	}
 	contacts := map[entry.PartitionID][]entry.IP{}
 	r.responder.cache.reader(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionNetwork }, func(record entry.Record) {
 		switch record.Kind() {
 		case entry.KindNeighbor, entry.KindIPv6Neighbor: // Their values have one layout.
 			key := portIdentity{Network: record.Partition.Number(), MAC: record.Neighbor().MAC}
+			if !hasLocalSuffix[int(key.MAC)%len(hasLocalSuffix)] {
+				return
+			}
 			if _, isLocal := owners[key]; isLocal {
 				owners[key] = max(owners[key], record.Neighbor().Owner)
 			}
 		case entry.KindMACLocation:
+			if record.Partition == completePartition {
+				return
+			}
 			domain, host := getDomain(record.Partition.Number()), record.MACLocation().TunnelIP
-			if known := contacts[domain]; len(known) < maxContactCount && host != local.host.TunnelIP && !slices.Contains(known, host) {
+			if known := contacts[domain]; len(known) >= maxContactCount {
+				completePartition = record.Partition
+			} else if host != local.host.TunnelIP && !slices.Contains(known, host) {
 				contacts[domain] = append(known, host)
 			}
 		}
