@@ -66,6 +66,8 @@ type Config struct {
 	SliceSize int
 	// RuntimeDirectory, unless empty, keeps the input across agent restarts.
 	RuntimeDirectory string
+	// InputLoader, unless nil, was started for RuntimeDirectory. It serves one call of New.
+	InputLoader *InputLoader
 	// StateDirectory, unless empty, keeps the learned controllers and the last receipt across restarts and reboots.
 	StateDirectory string
 	// Dial, unless nil, replaces the TCP dialer.
@@ -157,7 +159,7 @@ func New(config Config) (*Agent, error) {
 	if err := ValidateConfig(config); err != nil {
 		return nil, err
 	}
-	table, err := newTable(config.Switch, config.RuntimeDirectory, config.Logger)
+	table, err := newTable(config.Switch, config.RuntimeDirectory, config.InputLoader, config.Logger)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func BenchmarkFirstSnapshot(b *testing.B) {
 		if len(tables) == cap(tables) {
 			tables = tables[:0]
 		}
-		filled, err := newTable(memory.New(), filepath.Join(directory, strconv.Itoa(len(tables))), slog.New(slog.DiscardHandler))
+		filled, err := newTable(memory.New(), filepath.Join(directory, strconv.Itoa(len(tables))), nil, slog.New(slog.DiscardHandler))
 		require.NoError(b, err)
 		require.NoError(b, receiveFrames(filled, frames))
 		require.Greater(b, filled.flush(true).Adds, summary.Count)

@@ -48,7 +48,7 @@ func (s *refusingSwitch) Synchronize(fence vswitch.Fence, desired []flow.Flow, m
 // newRefusedTable has received a snapshot, whose write has failed with refusal.
 func newRefusedTable(t *testing.T, directory string, refusal error) (*table, *refusingSwitch, *frameSource) {
 	source, target := &frameSource{records: map[uint64]entry.Record{}}, &refusingSwitch{Switch: memory.New(), refusal: refusal}
-	refused, err := newTable(target, directory, slog.New(slog.DiscardHandler))
+	refused, err := newTable(target, directory, nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(refused.retained.close)
 	require.NoError(t, receiveFrames(refused, source.encodeSnapshot()))

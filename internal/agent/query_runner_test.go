@@ -33,7 +33,7 @@ func (s *slowSwitch) ListFlowsWithVersion() ([]string, uint64, error) {
 }
 
 func newTestRunner(t *testing.T, pageCount int) *queryRunner {
-	table, err := newTable(&slowSwitch{Switch: memory.New(), pageCount: pageCount}, "", slog.New(slog.DiscardHandler))
+	table, err := newTable(&slowSwitch{Switch: memory.New(), pageCount: pageCount}, "", nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	return newQueryRunner(table)
 }

@@ -79,7 +79,7 @@ func newLargeTable(t *testing.T, directory string) (*table, *slowReadingSwitch, 
 	begin := &protocol.SnapshotBegin{Cluster: "cluster", Hypervisor: "hv-0", Epoch: source.version}
 	frames := appendAllBlocks(append(protocol.AppendMessage(nil, begin), blocks...), encoder.Finish())
 	target := &slowReadingSwitch{Switch: memory.New(), invalidated: make(chan struct{}), isRepairComplete: make(chan bool)}
-	created, err := newTable(target, directory, slog.New(slog.DiscardHandler))
+	created, err := newTable(target, directory, nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(created.retained.close)
 	require.NoError(t, receiveFrames(created, protocol.AppendSnapshotEnd(frames, begin, source.version, 0, summary)))
@@ -138,7 +138,7 @@ func TestRestartedAgentContinuesFromTheVersionOfTheSwitch(t *testing.T) {
 						require.NoError(t, receiveFrames(previous, source.encodeDelta()))
 					}
 					test.disturb(previous, target)
-					restarted, err := newTable(target, directory, slog.New(slog.DiscardHandler))
+					restarted, err := newTable(target, directory, nil, slog.New(slog.DiscardHandler))
 					require.NoError(t, err)
 					require.Equal(t, test.isResumed, restarted.repairInBackground())
 					if test.isResumed {

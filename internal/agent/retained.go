@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -34,8 +32,6 @@ type retainedInput struct {
 	logger       *slog.Logger
 	file         *os.File // nil until continueFile or the first save, and after a failure.
 	appendedSize int
-	// loadedSize is the size of the frames that load has applied.
-	loadedSize int
 	failed       bool
 	// frames has the received part of a snapshot or a delta, or is nil.
 	frames *[]byte
@@ -93,50 +89,14 @@ func (r *retainedInput) remove() {
 	}
 }
 
-// load returns the input as of the last whole delta. Without a file it is empty.
-func (r *retainedInput) load(resumed *resumption) (*reconcile.Input, error) {
-	input := &reconcile.Input{}
-	file, err := os.Open(r.getPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return input, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	defer input.Detach()
-	reader := protocol.NewReader(file, protocol.MaxControllerFrameSize)
-	for readSize, firstSize := 0, 0; ; {
-		frame, err := reader.ReadFrame()
-		if errors.Is(err, io.EOF) {
-			return input, nil
-		}
-		readSize += frame.GetSize()
-		if frame.Type == protocol.TypeSnapshotBegin {
-			input.Detach()
-		}
-		if err == nil && frame.Type == protocol.TypeHello {
-			err = checkFeatureMarker(frame.Payload)
-		} else if err == nil {
-			_, err = input.Receive(frame, func(change *reconcile.Change) {
-				firstSize = cmp.Or(firstSize, readSize)
-				r.loadedSize, r.appendedSize = readSize, readSize-firstSize
-				resumed.addChange(change, input.GetFence())
-			})
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", r.getPath(), err)
-		}
-	}
-}
-
-// continueFile lets save append to what load has applied. After a failure, save rewrites the file.
-func (r *retainedInput) continueFile() {
+// continueFile lets save append to what loader has applied. After a failure, save rewrites the file.
+func (r *retainedInput) continueFile(loader *InputLoader) {
 	file, err := os.OpenFile(r.getPath(), os.O_RDWR, 0)
 	if err != nil {
 		return
 	}
-	r.file = file
-	if _, err := file.Seek(int64(r.loadedSize), io.SeekStart); err != nil || file.Truncate(int64(r.loadedSize)) != nil {
+	r.file, r.appendedSize = file, loader.appliedSize-loader.firstSize
+	if _, err := file.Seek(int64(loader.appliedSize), io.SeekStart); err != nil || file.Truncate(int64(loader.appliedSize)) != nil {
 		r.close()
 	}
 }

@@ -77,7 +77,7 @@ func receiveFrames(target *table, frames []byte) error {
 }
 
 func openTestTable(t *testing.T, directory string) *table {
-	opened, err := newTable(memory.New(), directory, slog.New(slog.DiscardHandler))
+	opened, err := newTable(memory.New(), directory, nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(opened.retained.close)
 	return opened
@@ -118,7 +118,7 @@ func TestEveryPrefixOfTheRetainedFileLoadsAVersionThatWasVerified(t *testing.T) 
 	var savedVersion uint64
 	for size := range len(content) + 1 {
 		require.NoError(t, os.WriteFile(path, content[:size], 0o600))
-		loaded, err := saving.retained.load(new(resumption))
+		loaded, err := StartInputLoader(directory).finishLoading(new(resumption))
 		require.NoError(t, err, "size %d", size)
 		savedVersion = max(savedVersion, versionsBySize[size])
 		require.GreaterOrEqual(t, loaded.GetFence().Version, savedVersion, "size %d", size)
@@ -200,6 +200,24 @@ func TestFirstSnapshotAfterARestartIsAppended(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, os.SameFile(before, after))
 		require.ElementsMatch(t, source.listRecords(), slices.Collect(openTestTable(t, directory).input.All()))
+	}
+}
+
+// The previous agent can still run when the loader starts.
+func TestLoaderSeesLaterChangesOfTheRetainedFile(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		source, directory := &frameSource{records: map[uint64]entry.Record{}}, t.TempDir()
+		previous := openTestTable(t, directory)
+		require.NoError(t, receiveFrames(previous, source.encodeSnapshot()))
+		loader := StartInputLoader(directory)
+		<-loader.isStarted
+		if isReplaced {
+			previous.retained.close()
+		}
+		require.NoError(t, receiveFrames(previous, source.encodeDelta()))
+		loaded, err := loader.finishLoading(new(resumption))
+		require.NoError(t, err)
+		require.ElementsMatch(t, source.listRecords(), slices.Collect(loaded.All()))
 	}
 }
 

@@ -70,7 +70,8 @@ type table struct {
 	rejectedBackupLog rate.Sometimes
 }
 
-func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logger) (*table, error) {
+// newTable takes a loader for runtimeDirectory, or nil.
+func newTable(target vswitch.Switch, runtimeDirectory string, loader *InputLoader, logger *slog.Logger) (*table, error) {
 	t := &table{
 		input: &reconcile.Input{}, target: target, pacer: newPacer(target), pipeline: pipeline.New(), logger: logger,
 		retained: retainedInput{directory: runtimeDirectory, logger: logger}, writeLock: make(chan struct{}, 1), changeSignal: make(chan struct{}, 1),
@@ -92,11 +93,12 @@ func newTable(target vswitch.Switch, runtimeDirectory string, logger *slog.Logge
 	_, err := os.Stat(filepath.Join(runtimeDirectory, rolledBackFileName))
 	t.rolledBack = err == nil
 	resumed := &resumption{fence: target.GetState().Fence}
-	loaded, err := t.retained.load(resumed)
+	loader = cmp.Or(loader, &InputLoader{path: t.retained.getPath()})
+	loaded, err := loader.finishLoading(resumed)
 	if err == nil && loaded.GetFence().IsPinned() {
 		if err = target.GetState().Fence.Admit(loaded.GetFence()); err == nil {
 			t.input = loaded
-			t.retained.continueFile()
+			t.retained.continueFile(loader)
 			t.resumeWrites(resumed)
 		}
 	}

@@ -137,6 +137,7 @@ func newAgentCommand() *cobra.Command {
 		if err := agent.ValidateConfig(config); err != nil {
 			return exitError{exitInvalid, err}
 		}
+		config.InputLoader = agent.StartInputLoader(config.RuntimeDirectory)
 		target, closeSwitch, err := switchOptions.openSwitch(command.Context(), config.RuntimeDirectory, config.StateDirectory)
 		if err != nil {
 			return err
