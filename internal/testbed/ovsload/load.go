@@ -83,7 +83,7 @@ func (h *hypervisor) startUpdates(ctx context.Context, rate int) error {
 
 func (h *hypervisor) newTemporaryResource(random *rand.Rand) []*holdfastv1.Operation {
 	h.temporaryCount++
-	created := h.ports[random.IntN(len(h.ports)-h.shapes[h.sender.tenant].portCount)]
+	created := h.ports[random.IntN(len(h.ports)-h.shapes[len(h.shapes)-1].portCount)]
 	created.host, created.hypervisor = firstTemporaryHost+h.temporaryCount%20000, 1+random.IntN(remoteHypervisorCount)
 	if random.IntN(5) == 0 {
 		return []*holdfastv1.Operation{newRulePut(created.tenant, created.host), intenttest.Delete(intent.KindSecurityRule, getRuleID(created.tenant, created.host))}

@@ -36,6 +36,7 @@ var (
 	revalidatorCount = pflag.Int("revalidators", 2, "revalidator threads")
 	packetRate       = pflag.Int("packet-rate", 20000, "packets per second of all pairs together")
 	duration         = pflag.Duration("duration", 10*time.Second, "duration of a load step")
+	hasBusyProbes    = pflag.Bool("busy-probes", false, "send the probes from a remote port to guests of the largest tenant; a load step then overstates the loss")
 	trialCount       = pflag.Int("trials", 10, "changes of each kind in a latency step")
 )
 
@@ -96,7 +97,7 @@ func runSteps(arguments []string) error {
 
 func runInDirectory(ctx context.Context, directory string, steps []step) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	h := &hypervisor{topology: newTopology(*largestTenant), output: json.NewEncoder(os.Stdout), fail: cancel}
+	h := &hypervisor{topology: newTopology(*largestTenant, *hasBusyProbes), output: json.NewEncoder(os.Stdout), fail: cancel}
 	defer h.close()
 	defer cancel(nil)
 	err := h.start(ctx, directory)

@@ -61,7 +61,7 @@ type topology struct {
 	sender, receiver, latecomer port
 }
 
-func newTopology(largestTenant int) *topology {
+func newTopology(largestTenant int, hasBusyProbes bool) *topology {
 	t := &topology{shapes: slices.Concat(
 		[]tenantShape{{largestTenant, 6, 12}, {2583, 5, 4}, {1665, 5, 2}, {800, 4, 1}, {400, 3, 1}, {200, 3, 1}, {100, 2, 1}},
 		slices.Repeat([]tenantShape{{8, 1, 1}}, 28), []tenantShape{{5, 1, 5}})}
@@ -79,6 +79,9 @@ func newTopology(largestTenant int) *topology {
 	}
 	probeGuests := t.guests[len(t.guests)-3:]
 	t.sender, t.receiver, t.latecomer = probeGuests[0], probeGuests[1], probeGuests[2]
+	if largest := t.shapes[0]; hasBusyProbes { // These three are in its first network.
+		t.sender, t.receiver, t.latecomer = t.ports[largest.guestCount], t.ports[0], t.ports[largest.networkCount]
+	}
 	return t
 }
 
