@@ -2,9 +2,9 @@ package conntrack
 
 import (
 	"encoding/binary"
-	"net"
+	"fmt"
+	"iter"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,20 +62,45 @@ func parseConnection(attributes []byte) (connection vswitch.TrackedConnection, i
 	}}, protocol == unix.IPPROTO_UDP || protocol == unix.IPPROTO_TCP && isAnswered && state >= nl.TCP_CONNTRACK_ESTABLISHED && state <= nl.TCP_CONNTRACK_CLOSE_WAIT
 }
 
-var dumpPattern = regexp.MustCompile(`(?m)^(tcp|udp),orig=\(src=([\da-f.:]+),dst=([\da-f.:]+),sport=(\d+),dport=(\d+)\),reply=\([^)]*\),zone=\d+(?:,mark=(\d+))?(?:,protoinfo=\(state=(\w+))?`)
+// findDumpValue returns the first value in line after key, such as ",mark=", or "".
+func findDumpValue(line, key string) string {
+	_, rest, _ := strings.Cut(line, key)
+	if end := strings.IndexAny(rest, ",)\n"); end >= 0 {
+		return rest[:end]
+	}
+	return rest
+}
+
+// iterateDump yields each TCP and UDP entry with its TCP state. It precedes each refresh of a connection, so it uses no regular expression.
+func iterateDump(output string) iter.Seq2[vswitch.Connection, string] {
+	return func(yield func(vswitch.Connection, string) bool) {
+		for line := range strings.Lines(output) {
+			name, _, _ := strings.Cut(line, ",")
+			if name != "tcp" && name != "udp" || findDumpValue(line, ",zone=") == "" {
+				continue
+			}
+			// Open vSwitch prints only valid addresses and numbers, and the original tuple first.
+			parseEndpoint := func(addressKey, portKey string) netip.AddrPort {
+				address, _ := netip.ParseAddr(findDumpValue(line, addressKey))
+				port, _ := strconv.ParseUint(findDumpValue(line, portKey), 10, 16)
+				return netip.AddrPortFrom(address, uint16(port))
+			}
+			mark, _ := strconv.ParseUint(findDumpValue(line, ",mark="), 10, 32)
+			connection := vswitch.Connection{Protocol: unix.IPPROTO_UDP, Source: parseEndpoint("(src=", ",sport="), Destination: parseEndpoint(",dst=", ",dport="), Mark: uint32(mark)}
+			if name == "tcp" {
+				connection.Protocol = unix.IPPROTO_TCP
+			}
+			if !yield(connection, findDumpValue(line, "(state=")) {
+				return
+			}
+		}
+	}
+}
 
 // ParseDump is ListConnections for the output of `ovs-appctl dpctl/dump-conntrack`, which does not say whether UDP has seen a reply.
 func ParseDump(output string) (connections []vswitch.TrackedConnection) {
-	for _, match := range dumpPattern.FindAllStringSubmatch(output, -1) {
-		// Open vSwitch prints only valid addresses and numbers.
-		source, _ := netip.ParseAddrPort(net.JoinHostPort(match[2], match[4]))
-		destination, _ := netip.ParseAddrPort(net.JoinHostPort(match[3], match[5]))
-		mark, _ := strconv.ParseUint(match[6], 10, 32)
-		connection := vswitch.Connection{Protocol: unix.IPPROTO_UDP, Source: source, Destination: destination, Mark: uint32(mark)}
-		if match[1] == "tcp" {
-			connection.Protocol = unix.IPPROTO_TCP
-		}
-		if slices.Contains([]string{"", "ESTABLISHED", "CLOSING", "FIN_WAIT_2"}, match[7]) {
+	for connection, state := range iterateDump(output) {
+		if slices.Contains([]string{"", "ESTABLISHED", "CLOSING", "FIN_WAIT_2"}, state) {
 			connections = append(connections, vswitch.TrackedConnection{Connection: connection})
 		}
 	}
@@ -84,9 +109,9 @@ func ParseDump(output string) (connections []vswitch.TrackedConnection) {
 
 // ParseTCPTuples returns a text for each TCP entry of that output, in any state. The result is sorted.
 func ParseTCPTuples(output string) (tuples []string) {
-	for _, match := range dumpPattern.FindAllStringSubmatch(output, -1) {
-		if match[1] == "tcp" {
-			tuples = append(tuples, strings.Join(match[2:6], " "))
+	for connection := range iterateDump(output) {
+		if source, destination := connection.Source, connection.Destination; connection.Protocol == unix.IPPROTO_TCP {
+			tuples = append(tuples, fmt.Sprint(source.Addr(), destination.Addr(), source.Port(), destination.Port()))
 		}
 	}
 	slices.Sort(tuples)
