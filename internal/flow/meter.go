@@ -30,6 +30,9 @@ const (
 // firstMissMeter starts the meters of the flows of a MissPoint.
 const firstMissMeter = 900001
 
+// TunnelMissMeter is that of the packets from the tunnel that no local port takes. Its burst covers a stream during a revalidation.
+var TunnelMissMeter = Meter{firstMissMeter - 1}
+
 // GetMissMeter returns the meter with index among those of the flows of a MissPoint.
 func GetMissMeter(index uint32) Meter { return Meter{firstMissMeter + index} }
 
@@ -88,6 +91,8 @@ func (m MeterConfig) GetLimit() (rate, burst uint32) {
 	switch {
 	case m.LimitsBandwidth():
 		return m.Kbps, m.BurstKbit
+	case m.Meter == TunnelMissMeter:
+		return 50, 1000
 	case m.ID >= firstMissMeter:
 		return 50, 100
 	case m.ID > meterBaseMetadata:

@@ -5,7 +5,8 @@ import "slices"
 // MissPoint is a table that drops a packet for lack of a remote port's or a rule's flow. A switch
 // that delays such flows reports these packets, and passes them through the table again after its write.
 type MissPoint struct {
-	Table Table
+	Table    Table
+	Priority uint16
 	// Matches excludes the lookups that return to a caller, and so drop nothing.
 	Matches []Match
 	// ReplayTable is where the stage begins.
@@ -20,25 +21,27 @@ const sourceOwnerMask = destinationOwnerMask << ownerWidth
 // MissPriority is above the flow that drops, and below each other flow that can match at a MissPoint.
 const MissPriority = priorityDefault + 1
 
-// MissPoints lists the MissPoint of the rules, those of the neighbors, and that of the ports' locations. The last
-// one copies the first packet of a connection from a source without an owner, whose neighbor flow may be delayed.
+// MissPoints lists the MissPoint of the rules, those of the neighbors, and those of the locations of remote and local ports.
+// The last one copies the first packet of a connection from a source without an owner, whose neighbor flow may be delayed.
 var MissPoints = []MissPoint{
-	{TableGroups, nil, TablePortContext},
-	{TableNeighbors, []Match{matchExact(RegisterLookup, lookupNone)}, TableNeighbors},
-	{TableIPv6Neighbors, []Match{matchExact(RegisterLookup, lookupNone)}, TableIPv6Neighbors},
-	{TableRemoteSwitch, nil, TableLocalSwitch},
-	{TableOwnerCheck, []Match{matchUnmarked, matchMasked(RegisterMark, 0, sourceOwnerMask), matchTunnel}, TableGroups},
+	{TableGroups, MissPriority, nil, TablePortContext},
+	{TableNeighbors, MissPriority, []Match{matchExact(RegisterLookup, lookupNone)}, TableNeighbors},
+	{TableIPv6Neighbors, MissPriority, []Match{matchExact(RegisterLookup, lookupNone)}, TableIPv6Neighbors},
+	{TableRemoteSwitch, MissPriority, nil, TableLocalSwitch},
+	{TableLocalSwitch, MissPriority + 1, []Match{matchTunnel}, TableLocalSwitch},
+	{TableOwnerCheck, priorityOverride + 1, []Match{matchUnmarked, matchMasked(RegisterMark, 0, sourceOwnerMask), matchTunnel}, TableGroups},
 }
 
 // FirstMissTable is the first of one table for each of MissPoints, in which the port's slot selects a meter.
-const FirstMissTable Table = 249
+const FirstMissTable Table = 248
 
 // NewRule returns the flow that passes the dropped packets to missTable.
 func (p MissPoint) NewRule(missTable Table) Rule {
+	rule := Rule{p.Table, p.Priority, p.Matches, []Action{Resubmit{missTable}}}
 	if p.IsCopy() {
-		return Rule{p.Table, priorityOverride + 1, p.Matches, []Action{Resubmit{missTable}, Resubmit{p.ReplayTable}}}
+		rule.Actions = append(rule.Actions, Resubmit{p.ReplayTable})
 	}
-	return Rule{p.Table, MissPriority, p.Matches, []Action{Resubmit{missTable}}}
+	return rule
 }
 
 // NewMissTableRule returns the flow, without actions, for the packets of the ports whose slot has the value slotBits under slotMask.

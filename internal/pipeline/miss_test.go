@@ -30,7 +30,13 @@ func TestMissFlowsTakeOnlyPacketsThatAreDropped(t *testing.T) {
 				if copying := point.NewRule(0); point.IsCopy() && rule.Table == point.Table && rule.Priority >= copying.Priority-1 {
 					require.Equal(t, flow.Rule{Table: rule.Table, Priority: copying.Priority - 1, Matches: copying.Matches[:1], Actions: copying.Actions[1:]}, rule)
 				}
-				if !point.IsCopy() && rule.Table == point.Table && rule.Priority <= flow.MissPriority && !isDisjoint(rule.Matches, point.Matches) {
+				// In this table a drop flow with the same match already hides the lower ones, and a provider network's packets are dropped too.
+				if point.Table == flow.TableLocalSwitch {
+					if rule.Table == point.Table && (rule.Priority == point.Priority || rule.Priority == point.Priority-1) {
+						require.Empty(t, rule.Actions, "feature version %d: %s", featureVersion, rule)
+						require.True(t, rule.Priority == point.Priority || slices.Equal(rule.Matches, point.Matches), "feature version %d: %s", featureVersion, rule)
+					}
+				} else if !point.IsCopy() && rule.Table == point.Table && rule.Priority <= flow.MissPriority && !isDisjoint(rule.Matches, point.Matches) {
 					require.True(t, rule.Priority < flow.MissPriority && len(rule.Actions) == 0, "feature version %d: %s", featureVersion, rule)
 					dropCount++
 				}

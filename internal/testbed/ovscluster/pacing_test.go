@@ -17,6 +17,7 @@ import (
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
+	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/protocol"
@@ -175,6 +176,51 @@ func (s *pacedSite) requireStreamFollows(t *testing.T, source, destination *mach
 	s.waitForRevalidation(t)
 }
 
+// requireStreamReachesNewPort checks that without any revalidation, more packets arrive than the rate of a miss meter explains.
+func (s *pacedSite) requireStreamReachesNewPort(t *testing.T, source *machine) {
+	const expectedCount = 50
+	arriving := s.addMachine(t, 0, "red-1", "10.0.1.12", "red-open")
+	source.waitForPing(t, arriving)
+	source.MustRun(t, "ip neighbor replace %s lladdr %s dev eth0 nud permanent", arriving.ip, arriving.port.Mac)
+	s.Agents[1].Kill() // Its switch keeps sending to the port while that is deleted.
+	<-s.Agents[1].Done()
+	write := func(operation *holdfastv1.Operation) {
+		version, err := s.Commit(s.ctx, operation)
+		require.NoError(t, err)
+		require.NoError(t, s.Agents[0].WaitForVersion(s.ctx, version))
+	}
+	countMeterDrops := func() int {
+		return s.sumNumbers(t, fmt.Sprint("ovs-ofctl -O OpenFlow14 meter-stats br-int meter=", flow.TunnelMissMeter.ID), `0: packet_count:(\d+)`)
+	}
+	// The agent replays for a limited time, which a stall can use up.
+	for udpPort, count := uint16(7000), 0; count < expectedCount; udpPort++ {
+		require.Less(t, udpPort, uint16(7010), "only %d packets have arrived", count)
+		write(intenttest.Delete(intent.KindPort, arriving.port.Id))
+		s.waitForRevalidation(t)
+		sender, receiver := source.openEndpoint(t, source.ip, udpPort), arriving.openEndpoint(t, arriving.ip, udpPort)
+		send := func(packetCount int) {
+			for range packetCount {
+				_, err := sender.WriteToUDPAddrPort(nil, receiver.address)
+				require.NoError(t, err)
+			}
+		}
+		dropCount := countMeterDrops()
+		ovstest.WaitUntil(t, "the meter is empty", func() bool { send(100); return countMeterDrops() > dropCount })
+		s.hosts[0].MustRun(t, "ovs-appctl revalidator/pause")
+		write(intenttest.Put(arriving.port))
+		send(2 * expectedCount)
+		require.NoError(t, receiver.SetReadDeadline(time.Now().Add(silenceDuration)))
+		for count = 0; count < expectedCount; count++ {
+			if _, err := receiver.Read(make([]byte, 1)); err != nil {
+				break
+			}
+		}
+		s.hosts[0].MustRun(t, "ovs-appctl revalidator/resume")
+	}
+	require.NoError(t, s.Agents[1].Start())
+	s.apply(t, intenttest.Delete(intent.KindPort, arriving.port.Id))
+}
+
 func withChange(port *holdfastv1.Port, hypervisor string, groups ...string) *holdfastv1.Operation {
 	changed := proto.CloneOf(port)
 	changed.Hypervisor, changed.SecurityGroups = hypervisor, groups
@@ -257,6 +303,8 @@ func testLargeCache(t *testing.T) {
 	t.Run("CachedStreamFollowsARule", func(t *testing.T) {
 		s.requireStreamFollows(t, near, local, intenttest.Delete(intent.KindSecurityRule, rule.Id), intenttest.Put(rule))
 	})
+
+	t.Run("CachedStreamReachesANewLocalPort", func(t *testing.T) { s.requireStreamReachesNewPort(t, near) })
 
 	// The rest concerns a defect of the userspace datapath, and would take minutes in a guest.
 	if qemutest.IsGuest() {

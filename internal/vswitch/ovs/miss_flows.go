@@ -26,7 +26,7 @@ func listMissMeters() (meters []flow.MeterConfig) {
 	for index := range uint32(missMeterCount) {
 		meters = append(meters, flow.MeterConfig{Meter: flow.GetMissMeter(index)})
 	}
-	return meters
+	return append(meters, flow.MeterConfig{Meter: flow.TunnelMissMeter})
 }
 
 // getMissFlows returns the flows and their digest. The first ones are those in the tables of flow.MissPoints.
@@ -36,9 +36,14 @@ var getMissFlows = sync.OnceValues(func() (flows []openflow.Flow, digest tableDi
 		entrance.Cookie = openflow.MissCookie
 		flows = append(flows, entrance)
 	}
-	for index := range flow.MissPoints {
-		for slotBits, meter := range listMissMeters() {
-			flows = append(flows, openflow.EncodeMissRule(flow.NewMissTableRule(flow.FirstMissTable+flow.Table(index), uint64(slotBits), missMeterCount-1), meter.Meter))
+	for index, point := range flow.MissPoints {
+		table := flow.FirstMissTable + flow.Table(index)
+		if point.Table == flow.TableLocalSwitch { // These packets have no slot yet.
+			flows = append(flows, openflow.EncodeMissRule(flow.Rule{Table: table}, flow.TunnelMissMeter))
+			continue
+		}
+		for slotBits := range uint32(missMeterCount) {
+			flows = append(flows, openflow.EncodeMissRule(flow.NewMissTableRule(table, uint64(slotBits), missMeterCount-1), flow.GetMissMeter(slotBits)))
 		}
 	}
 	digest = tableDigest{}
@@ -72,6 +77,10 @@ func (s *Switch) prepareMissFlows(change *tableChange) ([]openflow.Flow, error) 
 	}
 	flows, _ := getMissFlows()
 	if l.hasMissFlows.Load() {
+		// A stream to a new local port has no connection yet, so the agent replays all of it until the revalidation.
+		if s.GetRevalidationCost() > 0 && hasTable(change.puts, flow.TableLocalSwitch) {
+			_ = l.RefillMeter(flow.MeterConfig{Meter: flow.TunnelMissMeter}) // The bundle reports a lost connection.
+		}
 		return s.markMissFlows(flows[:len(flow.MissPoints)], change), nil
 	}
 	if s.GetRevalidationCost() == 0 || time.Now().Before(l.nextMissAttempt) {

@@ -37,17 +37,12 @@ func (c *change) isAddition() bool { return c.previous == flow.Flow{} }
 
 func (c *change) isDeletion() bool { return c.put == flow.Flow{} }
 
-// findMissTable returns the table that drops a packet which lacks a flow of table.
+// findMissTable returns the table that drops a packet which lacks a flow of table, if such a flow may wait.
 func findMissTable(table flow.Table) (missTable flow.Table, found bool) {
 	if table.HasRules() {
 		return flow.TableGroups, true
 	}
-	for _, point := range flow.MissPoints {
-		if point.Table == table && table != flow.TableGroups && !point.IsCopy() {
-			return table, true
-		}
-	}
-	return 0, false
+	return table, table == flow.TableNeighbors || table == flow.TableIPv6Neighbors || table == flow.TableRemoteSwitch
 }
 
 // classifyChanges decides what makes each of fresh urgent.

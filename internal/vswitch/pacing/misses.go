@@ -42,7 +42,7 @@ func (s *Scheduler) isLacking(miss *vswitch.Miss, rule flow.Rule) bool {
 	switch missTable, found := findMissTable(rule.Table); {
 	case miss.Table == flow.TableOwnerCheck:
 		return s.isSourceNeighbor(miss, rule)
-	case miss.Table == flow.TableRemoteSwitch && rule.Table == flow.TableLocalSwitch: // The packet has passed both tables.
+	case rule.Table == flow.TableLocalSwitch && (miss.Table == flow.TableLocalSwitch || miss.Table == flow.TableRemoteSwitch):
 	case !found || missTable != miss.Table:
 		return false
 	}
@@ -115,13 +115,16 @@ func (s *Scheduler) AddMiss(miss *vswitch.Miss) (isReplayDue bool) {
 		m.hold(miss)
 	case miss.Time.Before(m.writtenExpiry) && slices.ContainsFunc(m.written, func(written *change) bool { return s.isReplayable(miss, written) }):
 		return s.claimReplay(miss)
-	default:
+	case miss.Table != flow.TableLocalSwitch: // A local port is urgent anyway, and a burst would displace the others.
 		m.recent = append(m.recent[max(0, len(m.recent)+1-recentMissCount):], miss)
 	}
 	return false
 }
 
 func (s *Scheduler) claimReplay(miss *vswitch.Miss) bool {
+	if miss.Table == flow.TableLocalSwitch {
+		return true // A stream can repeat a frame. A replay misses again only if the port has left, and its meter ends that.
+	}
 	hash := xxh3.HashSeed(miss.Frame, uint64(miss.Table))
 	if s.misses.isReplayed[hash] || miss.Time.Sub(s.ports.releaseTimes[getSlot(miss)]) < slotQuarantine {
 		return false

@@ -271,6 +271,17 @@ func TestPacketThatLacksAPendingFlowGetsIt(t *testing.T) {
 	}
 }
 
+func TestWholeStreamToANewLocalPortIsReplayedUntilTheRevalidation(t *testing.T) {
+	f := newFixture()
+	require.True(t, f.change(nil, []flow.Flow{flow.NewLocalMAC(entry.PortMAC{Slot: 1, Network: 1, MAC: 100})}))
+	for range 1000 {
+		f.addMiss(newMiss(flow.TableLocalSwitch, 1, map[flow.Field]uint64{flow.FieldEthDestination: 100}))
+		f.addMiss(newMiss(flow.TableLocalSwitch, 2, map[flow.Field]uint64{flow.FieldEthDestination: 100}))
+		f.advance(time.Millisecond)
+	}
+	require.Len(t, f.replays, 450, "the cost of a revalidation and a margin")
+}
+
 func TestPacketBeforeItsFlowMakesThatUrgentAndStaysDropped(t *testing.T) {
 	for age, expected := range map[time.Duration][2]bool{0: {true, true}, time.Millisecond: {true, false}, 500 * time.Millisecond: {true, false}, time.Second: {}} {
 		f := newFixture()

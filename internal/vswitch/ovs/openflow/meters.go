@@ -55,6 +55,13 @@ func (c *Connection) AddMeters(meters []flow.MeterConfig) (refused []flow.MeterC
 	return refused, nil
 }
 
+// RefillMeter lets an existing meter pass a whole burst, because both datapaths fill the bucket of a modified one. That causes no revalidation.
+func (c *Connection) RefillMeter(meter flow.MeterConfig) error {
+	request := c.newExchange()
+	request.add(typeMeterMod, appendMeterConfig(wire.AppendUint16(nil, meterModify), meter))
+	return c.runWithBarrier(request)
+}
+
 // appendMeterConfig appends what follows the command in struct ofp_meter_mod, and the length in struct ofp_meter_config.
 func appendMeterConfig(buffer []byte, meter flow.MeterConfig) []byte {
 	const kilobitsWithBurst, packetsWithBurst, dropBand, bandLength = 1 | 4, 2 | 4, 1, 16
