@@ -34,7 +34,9 @@ func (s *Scheduler) collectSelectors() (selectors []vswitch.ConnectionSelector) 
 		case len(selectors) >= maxSelectorCount:
 			return selectors
 		case hasSlot:
-			if !slices.ContainsFunc(selectors, func(other vswitch.ConnectionSelector) bool { return other.Zone == uint16(slot) && other.Matches == nil }) {
+			_, isPort := s.ports.bySlot[uint16(slot)]
+			_, wasPort := s.ports.previous[uint16(slot)]
+			if (isPort || wasPort) && !slices.ContainsFunc(selectors, func(other vswitch.ConnectionSelector) bool { return other.Zone == uint16(slot) && other.Matches == nil }) {
 				selectors = append(selectors, vswitch.ConnectionSelector{Zone: uint16(slot)})
 			}
 		case current.isUsed && current.rule.Table.HasRules():
