@@ -37,7 +37,7 @@ func newProviderSiteWithOptions(t *testing.T, options cluster.Options) *provider
 }
 
 // connectProvider starts the agents of base. Only its first two hypervisors get an uplink.
-func connectProvider(t *testing.T, base *site) *providerSite {
+func connectProvider(t *testing.T, base *site, agentFlags ...string) *providerSite {
 	s := &providerSite{base, &machine{Namespace: ovstest.NewNamespace(t), ip: netip.MustParseAddr("198.51.100.1"), port: &holdfastv1.Port{Id: "outside"}}}
 	s.outside.MustRun(t, "ip link add eth0 up address 02:00:00:00:ff:01 type bridge")
 	s.outside.MustRun(t, "ip address add %s/24 dev eth0", s.outside.ip)
@@ -48,7 +48,7 @@ func connectProvider(t *testing.T, base *site) *providerSite {
 		s.outside.MustRun(t, "ethtool -K host%d tx off", index)
 		host.Namespace.MustRun(t, "ip link set uplink arp off up")
 		host.MustRun(t, "ovs-vsctl add-br br-ex -- set Bridge br-ex datapath_type=%s -- add-port br-ex uplink", host.GetDatapathType())
-		_, err := s.AddAgent(host, "--bridge-mappings", "physical:br-ex")
+		_, err := s.AddAgent(host, append([]string{"--bridge-mappings", "physical:br-ex"}, agentFlags...)...)
 		require.NoError(t, err)
 	}
 	for _, host := range s.hosts[2:] {
