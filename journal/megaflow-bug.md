@@ -59,4 +59,4 @@ The migration then lost no packet and caused 3 upcalls a second. Ten rounds of a
 
 **Cost.** Each bit is another mask in the datapath, up to five for each present one. I did not measure that per packet. Every bundle also deletes the megaflows of dropped packets.
 
-**Left open.** A stream that a new rule or member admits is still modified if its new path reads no further field, as with IPv6. A marker on table 35 would cover that, but would delete the whole cache when it is first set.
+**Admissions.** A stream that a new rule or member admitted was still modified if its new path read no further field, as with IPv6. A marker on table 35 would have deleted the whole cache when it was first set. That bit is therefore part of the pipeline from feature version 5: see [cache-generations.md](cache-generations.md).

@@ -38,4 +38,14 @@ The address is `fe80::` followed by the IPv4 one, as in Neutron, so it needs no 
 
 A connection does not move with the guest, and so the proxy closes each after one request.
 
-The proxy's veth device ends with the agent, and on the userspace datapath that costs tunnel packets. A stream of about 1,000 packets per second lost 49 to 63 in 40 restarts, none without `--metadata-url`, and 13 when an unrelated veth pair was created and deleted 40 times. A static route from `ovs/route/add` did not help. A fix needs a device that outlives the agent, such as a permanent veth pair with an ipvlan child in the proxy's namespace; that is untried.
+## A device that outlives the agent
+
+The first veth pair ended with the agent. On the userspace datapath that cost tunnel packets, because `ovs-vswitchd` empties and reloads its route table after any link event. A stream of about 1,000 packets per second lost 49 to 63 in 40 restarts, none without `--metadata-url`, and 13 when an unrelated veth pair was created and deleted 40 times. A static route from `ovs/route/add` did not help.
+
+| Option | Result |
+|---|---|
+| A permanent pair with an ipvlan or macvlan child in the proxy's namespace | Not built. The test kernel has no ipvlan, and I expect an event for the lower device whenever a child comes or goes. |
+| A namespace that a bind mount keeps | Not built. The service has private mounts, which end with it. |
+| **A permanent pair, and the agent copies frames to a tap device in the namespace** | Chosen. A restart changes no device of the host, and eight of them lost no packet. |
+
+The copying ends with the process, so a dying namespace can refuse no connection, and the listener's mark is gone. The price is that a request which is open when the agent is killed gets no reset, and waits for the guest's timeout.

@@ -47,14 +47,36 @@ I rejected `revalidator/pause` from its source. It would let every bundle throug
 | Table to a packet without a megaflow, or to a replayed one | 1 to 2 | One upcall |
 | Table to a cached stream | 14 to 170 | Its megaflow's position in a round of 85 to 200 |
 
-**The target of 50 ms is met for first packets, and not for cached streams.** The revalidators visit the megaflows in the order of a hash, so a stream waits for half a round on average, and for the same share in every trial of one run. A round is 170 to 300 ms of CPU time on two threads. Only cheaper translations or more threads shorten it. Deleting the megaflow directly needs a dump of the cache, and leaves a key that blocks its replacement.
+Pacing alone met the target of 50 ms for first packets, and not for cached streams. [cache-generations.md](cache-generations.md) continues from there.
 
 On the kernel datapath in QEMU, with 2,000 megaflows, 61 changes in 2.1 s caused 8 revalidations, and in 1.3 s 6, and a single packet got its held rule, member, neighbor and location.
 
+## The first connection of a held port
+
+A port that sent within the delay of its own creation was committed without its owner, if a CIDR rule admitted it. So was a connection to it. The write then changed the owner, and the reply counted as the first packet of a new connection.
+
+| Option | Result |
+|---|---|
+| Hold no neighbor of a tenant that has a CIDR rule | Not built. Nearly every tenant has one. |
+| Drop a first packet without an owner, and replay it | Not built. Virtual IPs have no owner, and would need a running agent. |
+| Let an address without an owner pass its connections to its first one | Not built. A deleted port's stream has none either, and would reach the next port. |
+| **Copy that packet to the agent, which writes and then clears the entry's `ct_mark`** | Chosen. The next admitted packet stores the current owners. An outbound packet misses anyway. |
+
+No miss shows an address that passes from one port to another, or a packet through a provider network, so those changes are now urgent. A packet that precedes the agent's receipt of the port is still committed without its owner, as on a switch that holds nothing.
+
+## Whose wait it is
+
+All waits shared one account, so a tenant with 8 a second delayed the others' by up to 2.5 revalidations. The controllers merge waits by version, and the agent learns no tenant. It now infers one from the changes since the previous wait.
+
+| Rule | Result in `TestWaitsOfOneTenantLeaveCreditForAnother` |
+|---|---|
+| The latest change, unless a tenant without credit has a recent one | At 10 waits a second, the other tenant's fourth wait was delayed. |
+| **The tenant whose changes have most often just preceded a wait** | No wait of the other tenant was delayed, at 10 and at 50 a second |
+
+A wait is still delayed if the frequent waiter has a change since the previous wait.
+
 ## Left open
 
-- A port that sends within the delay of its own creation, and that a CIDR rule admits, is committed without its owner. No packet is dropped before the reply, and then it is too late. `TestFirstConnectionOfAHeldPortKeepsItsDirection` is an expected failure.
 - A counter says that a flow has ever matched, so each migration of a former peer is urgent.
-- All waits share one account. A tenant that waits for 8 changes a second delays the others' waits by up to 2.5 revalidations.
 - With many tenants at their limits, the two budgets allow a core each.
 - The limit on the cache's size still falls after rounds of more than 1.3 s. At 12 µs that is 100,000 megaflows for each thread.
