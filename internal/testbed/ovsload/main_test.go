@@ -17,7 +17,7 @@ func TestInvalidStepsAreRejected(t *testing.T) {
 }
 
 func TestPairsJoinAGuestWithARemotePortOfItsTenant(t *testing.T) {
-	built := newTopology(3750)
+	built := newTopology(3750, false)
 	require.Len(t, built.guests, 55)
 	isListed := map[[2]port]bool{}
 	for _, pair := range built.listPairs(5000) {
