@@ -210,9 +210,10 @@ func (s *pacedSite) requireStreamReachesNewPort(t *testing.T, source *machine) {
 		write(intenttest.Put(arriving.port))
 		send(2 * expectedCount)
 		require.NoError(t, receiver.SetReadDeadline(time.Now().Add(silenceDuration)))
-		for count = 0; count < expectedCount; count++ {
-			if _, err := receiver.Read(make([]byte, 1)); err != nil {
-				break
+		count = 0
+		for range expectedCount {
+			if _, err := receiver.Read(make([]byte, 1)); err == nil {
+				count++
 			}
 		}
 		s.hosts[0].MustRun(t, "ovs-appctl revalidator/resume")
