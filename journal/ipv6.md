@@ -19,7 +19,7 @@ Forged advertisements, redirects and fragmented neighbor messages need no flow e
 - Two partitions that produced one flow key broke views that arrive in slices. Such flows now differ by a rank.
 - Open vSwitch ignores `ct_tp_dst` without `ct_nw_proto`, so the flow for later fragments exists once per protocol.
 - The kernel run of the differential test delivered packets that had been dropped before a change. The cause was the agent's replay of recent misses, not IPv6.
-- Two kernel tests once timed out on a connection that a `remote_group` admits, with seven guests on two cores and a build from before the feature was opened. They have passed since, and the cause is unknown.
+- Two kernel tests once timed out on a connection that a `remote_group` admits, with seven guests on two cores and a build from before the feature was opened. They have passed since, also with seven guests on three cores, and the cause is unknown.
 
 **Cost,** on one core of a busy machine. Each figure is the median of three alternating runs before and after the commit that concerns it; single runs differ by up to a factor of 2, so only the heap is exact.
 

@@ -14,6 +14,10 @@ import (
 // red-1 also has the CIDRs of red-2, in which the router has no interface there.
 func TestOverlappingCIDRWithoutAnInterfaceReachesOnlyItself(t *testing.T) {
 	clustertest.RunInParallel(t)
+	testOverlappingCIDRWithoutAnInterface(t)
+}
+
+func testOverlappingCIDRWithoutAnInterface(t *testing.T) {
 	s := newSite(t)
 	s.addDualStackTenant(t)
 	overlapping := newDualStackNetwork(1, nil)

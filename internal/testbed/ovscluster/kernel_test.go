@@ -21,6 +21,7 @@ func TestKernelDatapath(t *testing.T) {
 		"IPv6PortSecurity":                    testIPv6PortSecurity,
 		"SLAAC":                               testSLAAC,
 		"IPv6ConnectionsMigrate":              testIPv6ConnectionsMigrate,
+		"OverlappingCIDR":                     testOverlappingCIDRWithoutAnInterface,
 		"IPv6Gateway":                         testIPv6Gateway,
 		"IPv6VirtualIP":                       testIPv6VirtualIP,
 		"IPv6ProviderNetwork":                 testIPv6ProviderNetwork,
