@@ -67,10 +67,25 @@ func (srv *Server) sendBackupDeltas(ctx context.Context) {
 			phasetrace.RecordSwitch(phasetrace.Sent, output.connection.hypervisor, 0)
 		})
 		// The changes of this pause share packets.
-		wait.SleepUntilSignal(ctx, packetLimiter.ReserveN(time.Now(), min(len(s.outputs), backupPacketBurst)).Delay(), nil)
+		wait.SleepUntilSignal(ctx, s.chargeOutputs(packetLimiter, time.Now()), nil)
 		clear(s.outputs)
 		s.frames, s.outputs = s.frames[:0], s.outputs[:0]
 	}
+}
+
+// chargeOutputs returns the pause after which packetLimiter has paid for s.outputs. Under a heavy load the sessions' budget pays too.
+func (s *backupSender) chargeOutputs(packetLimiter *rate.Limiter, now time.Time) (pause time.Duration) {
+	packetCount := 0
+	for _, output := range s.outputs {
+		packetCount += countPackets(output.end - output.start)
+	}
+	if s.server.sender.hasHeavyLoad.Load() {
+		s.server.sender.pacer.ChargePackets(packetCount)
+	}
+	for ; packetCount > 0; packetCount -= backupPacketBurst {
+		pause = packetLimiter.ReserveN(now, min(packetCount, backupPacketBurst)).DelayFrom(now)
+	}
+	return pause
 }
 
 // writeConcurrently returns when write has returned for each of items.

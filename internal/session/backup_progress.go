@@ -239,6 +239,10 @@ func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPendin
 		// Two kinds of master need no budget, because they cost no more than the loss of a controller, for which there is room:
 		// one with a verdict, whose agents soon move, and one that alone is far behind, as on a starved host.
 		isDue, isExempt := m.IsLate && hasCapacity, m.isFailing || m.Lag >= backup.SlowLag && lateCount <= max(1, len(masters)/4)
+		// Under a heavy load every master is late by design, and each backup's delta takes the place of a session's.
+		if srv.sender.hasHeavyLoad.Load() {
+			isDue, isExempt = m.IsLate && (m.isFailing || !m.IsReporting(now)) && !srv.isLinkOverloaded.Load(), true
+		}
 		if m.budget.Admit(isDue && !isExempt, now) || isDue && isExempt {
 			m.gap.Store(&gap{m.SentVersion, min(m.SentVersion, sent.GetVersionBefore(now.Add(-m.Lag-maxDeliveryTime)))})
 			hasGap = true

@@ -1,13 +1,17 @@
 package session
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
+	"github.com/nalora-cloud/holdfast/internal/transport/egress"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
@@ -63,5 +67,29 @@ func TestControllerWithoutSessionsHasNoCPUPressure(t *testing.T) {
 		master.RecordBatch(time.Second)
 		require.Zero(t, voter.GetCPUPressure())
 		require.Positive(t, master.GetCPUPressure())
+	})
+}
+
+func TestBackupPaysForEveryPacketOfAPass(t *testing.T) {
+	const outputCount, packetsPerOutput = 2000, 2
+	s := &backupSender{server: newTestServer(), outputs: slices.Repeat([]backupOutput{{end: datagram.MaxSize}}, outputCount)}
+	pause := s.chargeOutputs(rate.NewLimiter(backupPacketRate, backupPacketBurst), time.Now())
+	require.InEpsilon(t, float64(outputCount*packetsPerOutput-backupPacketBurst)/backupPacketRate, pause.Seconds(), 0.01)
+}
+
+func TestSnapshotAsLongAsADeltaIsNoTransferUnderAHeavyLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSenderFixture(t)
+		f.publishBesideHeavyTenant()
+		c := f.server.sessions["0"]
+		f.server.mutex.Run(func() { c.state, c.transferring = stateSnapshot, true })
+		f.publishBesideHeavyTenant()
+		f.server.mutex.Run(func() {
+			require.Greater(t, c.subscriber.GetQueuedSize(), egress.MaxShortTransferSize)
+			c.awaitsSnapshot = true
+		})
+		time.Sleep(2 * tickInterval)
+		f.server.mutex.Run(func() { require.Equal(t, stateStreaming, c.state) })
+		require.Zero(t, f.server.config.Egress.GetProgress()-1, "no transfer has sent a byte")
 	})
 }

@@ -202,7 +202,9 @@ func (r *round) appendOutput(c *connection, now time.Time, status *protocol.Stat
 	}
 	start, delivery, reason := len(r.frames), datagram.DeliveryDeferred, causeHeartbeat
 	if c.awaitsSnapshot && c.state == stateSnapshot && c.subscriber != nil {
-		r.startSnapshot(c)
+		if r.startSnapshot(c); c.awaitsSnapshot { // Its agent has waited longer than the others.
+			defer r.changes.add(now, now, now.Add(-egress.OverloadQueueTime), c)
+		}
 	}
 	snapshotEnd, probedVersion := len(r.frames), c.probedVersion
 	hasChanges := r.appendSessionFrames(c, now, status, hasBudget)

@@ -35,6 +35,8 @@ type sender struct {
 	backlogAge, tailBacklogAge, sendDelay atomic.Int64
 	// hasSessions means at least minLoadSessionCount, as of backlogAge.
 	hasSessions atomic.Bool
+	// hasHeavyLoad is heavyLoad.isLimiting, as of the last scan.
+	hasHeavyLoad atomic.Bool
 
 	// Server.mutex guards the following fields.
 	connections []*connection
@@ -130,6 +132,7 @@ func (s *sender) wakeAt(now, wakeTime time.Time) {
 func (s *sender) startScan(now time.Time, status *protocol.Status) {
 	srv := s.server
 	s.nextScan, s.unscannedCount = now.Add(tickInterval), len(s.connections)
+	s.hasHeavyLoad.Store(s.heavyLoad.isLimiting(now))
 	s.sendDelay.Store(int64(s.changes.getDelay(now)))
 	srv.holdDown.observe(now, status.GetStaleness(), status.IsFailing(srv.config.Name))
 	srv.packetLimiter.SetLoad(len(srv.sessions), srv.config.Egress.GetStatistics())

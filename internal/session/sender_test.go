@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/transport/datagram"
 	"github.com/nalora-cloud/holdfast/internal/transport/egress"
+	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/view"
 )
 
@@ -79,6 +80,7 @@ func (f *senderFixture) addSession(index int) {
 		}
 		return true
 	})
+	c.repair = lossrepair.Wrap(c.transport)
 	c.path = srv.paths.AddSession(netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}))
 	c.subscriber = srv.store.Subscribe(c.hypervisor, view.NewInventory(nil, nil, true), c.recordChange)
 	srv.sessions[c.hypervisor], srv.sender.connections = c, append(srv.sender.connections, c)
@@ -87,7 +89,7 @@ func (f *senderFixture) addSession(index int) {
 // publishChange adds an entry to the network of tenant.
 func (f *senderFixture) publishChange(tenant uint32) {
 	f.version++
-	record := entry.Record{Partition: entry.NewPartitionID(entry.PartitionNetwork, tenant), Entry: entry.Entry{Key: f.version, Value: 1}}
+	record := entry.Record{Partition: entry.NewPartitionID(entry.PartitionNetwork, tenant), Entry: entry.Entry{Key: f.version, Value: entry.MixBits(f.version)}}
 	f.server.Publish(Publication{Version: f.version, Tenant: tenant, Update: &view.Update{Added: []entry.Record{record}}})
 }
 

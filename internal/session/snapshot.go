@@ -36,11 +36,18 @@ func (t *transferContent) appendNext(buffer []byte, size int) (frames []byte, is
 }
 
 // startSnapshot appends the snapshot of c's new session if it is as short as a failover's, and otherwise starts its transfer.
+// It leaves awaitsSnapshot set if the snapshot waits for the budget.
 // A goroutine for each would wait four times for the lock, behind hundreds of others. The caller holds Server.mutex.
 func (r *round) startSnapshot(c *connection) {
 	srv := r.server
+	// Under a heavy load, what an agent misses in a failover is as long as a delta, and shares the deltas' budget.
+	isShort := c.subscriber.GetQueuedSize() <= egress.MaxShortTransferSize
+	isPaced := !isShort && r.hasHeavyLoad.Load() && !c.subscriber.IsLarge()
+	if isPaced && !r.pacer.HasBudget() {
+		return
+	}
 	c.awaitsSnapshot = false
-	if c.subscriber.GetQueuedSize() > egress.MaxShortTransferSize || srv.store.NeedsSketches(c.subscriber) {
+	if !isShort && !isPaced || srv.store.NeedsSketches(c.subscriber) {
 		go srv.sendSnapshot(c)
 		return
 	}
@@ -50,6 +57,9 @@ func (r *round) startSnapshot(c *connection) {
 		r.frames, isLast = content.appendNext(r.frames, egress.SliceSize)
 	}
 	srv.traffic.addMessage(causeSnapshot, len(r.frames)-start)
+	if isPaced {
+		r.pacer.AddPackets(countPackets(len(r.frames) - start))
+	}
 	c.transferring, c.hasPendingStatus = false, c.hasPendingStatus || c.hasReportedTransfer
 	time.AfterFunc(datagramStartDelay+rand.N(datagramStartDelay)+srv.datagramLimiter.Reserve().Delay(), func() { srv.startDatagrams(c) })
 }

@@ -14,6 +14,8 @@ const (
 	maxCopiedSize = 512
 	// MaxSmallQueueSize is the size in bytes above which a queue gains nothing from waiting for more changes.
 	MaxSmallQueueSize = 16 << 10
+	// maxPackedQueueSize applies instead to a queue with its ranges of shared queues, which are packed already.
+	maxPackedQueueSize = 40 << 10
 )
 
 // Subscriber is the queue of changes to one hypervisor's view.
@@ -195,10 +197,12 @@ func (u *Subscriber) HasChanges() bool {
 	return u.queue.GetSize() > 0 || u.backlog != nil || *u.getUnreadSlots() != 0
 }
 
-// IsLarge reports whether the queue exceeds MaxSmallQueueSize.
-func (u *Subscriber) IsLarge() bool { return u.GetQueuedSize() > MaxSmallQueueSize }
+// IsLarge reports whether the queue is worth a Compact, or too long for one frame of blocks.
+func (u *Subscriber) IsLarge() bool {
+	return u.IsOwnQueueLarge() || u.GetQueuedSize() > maxPackedQueueSize
+}
 
-// IsOwnQueueLarge is IsLarge without the shared queues, so it reads no other memory than the subscriber's.
+// IsOwnQueueLarge reports whether the queue exceeds MaxSmallQueueSize without the shared queues. It reads no other memory than the subscriber's.
 func (u *Subscriber) IsOwnQueueLarge() bool { return u.getOwnSize() > MaxSmallQueueSize }
 
 func (u *Subscriber) getOwnSize() int {

@@ -98,7 +98,7 @@ func (m *tenantModel) applyEvents(events []resourceEvent) {
 func (m *tenantModel) applyEvent(event resourceEvent) {
 	touch := func(kind entry.PartitionKind, number uint32) *partition {
 		touched := m.getPartition(kind, number)
-		touched.recordEvent(event)
+		touched.recordEvent(event, !m.defersFragments || kind == entry.PartitionRules)
 		m.touched = append(m.touched, touched)
 		return touched
 	}
@@ -234,6 +234,9 @@ func (m *tenantModel) buildFragments() {
 			}
 			*flows = p.updateFragment(p.pending[start].step, p.pending[start:end], false, *flows)
 		}
+		// The lifetimes take four times the memory of the index, and would be a third of the checker's.
+		p.fragment.indexOnce.Do(p.fragment.buildIndex)
+		p.fragment.lifetimes = nil
 		*p = partition{}
 	})
 }

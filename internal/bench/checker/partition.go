@@ -38,11 +38,12 @@ func newPartition(id entry.PartitionID) *partition {
 	return &partition{id: id, fragment: &fragment{id: id}, resources: map[resourceKey]intent.Resource{}, current: map[flow.Flow]int{}}
 }
 
-func (p *partition) recordEvent(event resourceEvent) {
+// recordEvent leaves resources empty unless keepsResources is set.
+func (p *partition) recordEvent(event resourceEvent, keepsResources bool) {
 	key := resourceKey{event.resource.GetKind(), event.resource.GetMetadata().ID}
 	if event.removed {
 		delete(p.resources, key)
-	} else {
+	} else if keepsResources {
 		p.resources[key] = event.resource
 	}
 	p.pending, p.featureVersion = append(p.pending, event), event.featureVersion
