@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -24,8 +23,8 @@ func measureShape(t testing.TB, generated *workload.Workload) (flowsPerSwitch fl
 		total += len(staticFlows)
 		for _, subscribed := range hypervisorSubscriptions {
 			if _, found := sizes[subscribed.fragment]; !found {
-				sizes[subscribed.fragment] = len(slices.DeleteFunc(slices.Clone(subscribed.fragment.lifetimes),
-					func(contained lifetime) bool { return contained.end != lastStep }))
+				last := subscribed.fragment.findRevision(lastStep)
+				sizes[subscribed.fragment] = int(subscribed.fragment.revisions[last].flowCount)
 			}
 			if subscribed.end == lastStep {
 				total += sizes[subscribed.fragment]

@@ -9,6 +9,8 @@ import (
 // TenantLatencies splits the changes by the size of their tenant.
 type TenantLatencies struct {
 	Small Windows `json:"small"`
+	// SmallByMedianFleet is ComputeMedianWindows over the fleets.
+	SmallByMedianFleet Windows `json:"small_by_median_fleet"`
 	// Large is in descending order of PortCount, and includes bulk changes.
 	Large []TenantLatency `json:"large,omitempty"`
 }
@@ -18,15 +20,44 @@ type TenantLatency struct {
 	Tenant    string `json:"tenant"`
 	PortCount int    `json:"port_count"`
 	Windows
+	MedianFleet Windows `json:"median_fleet"`
+}
+
+// ComputeMedianWindows returns the lower median of each figure, over those of all that have changes in its window.
+func ComputeMedianWindows(all []Windows) Windows {
+	computeMedians := func(getWindow func(Windows) Distribution) Distribution {
+		var counts []int
+		var p50s, p99s, maxima []float64
+		for _, windows := range all {
+			if window := getWindow(windows); window.Count > 0 {
+				counts, p50s, p99s, maxima = append(counts, window.Count), append(p50s, window.P50), append(p99s, window.P99), append(maxima, window.Max)
+			}
+		}
+		return Distribution{computeLowerMedian(counts), computeLowerMedian(p50s), computeLowerMedian(p99s), computeLowerMedian(maxima)}
+	}
+	return Windows{
+		Steady: computeMedians(func(w Windows) Distribution { return w.Steady }), Fault: computeMedians(func(w Windows) Distribution { return w.Fault }),
+		Recovery: computeMedians(func(w Windows) Distribution { return w.Recovery }), All: computeMedians(func(w Windows) Distribution { return w.All }),
+	}
+}
+
+// computeLowerMedian sorts values, and returns 0 if there are none.
+func computeLowerMedian[T int | float64](values []T) T {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }
 
 // PeriodLatency covers the changes that were scheduled in one part of the load, by the size of their tenant.
 type PeriodLatency struct {
-	Name  string       `json:"name"`
-	AtMs  float64      `json:"at_ms"`
-	EndMs float64      `json:"end_ms"`
-	Small Distribution `json:"small"`
-	Large Distribution `json:"large"`
+	Name               string       `json:"name"`
+	AtMs               float64      `json:"at_ms"`
+	EndMs              float64      `json:"end_ms"`
+	Small              Distribution `json:"small"`
+	Large              Distribution `json:"large"`
+	SmallByMedianFleet Distribution `json:"small_by_median_fleet"`
 }
 
 // FleetLatency ends at the last affected switch of one fleet.

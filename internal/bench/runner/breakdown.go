@@ -24,6 +24,22 @@ func (r *run) measureFleets(timeline *report.Timeline, deliveries []checker.Deli
 	}
 }
 
+// measureMedianFleet covers the calls at indexes.
+func (r *run) measureMedianFleet(timeline *report.Timeline, deliveries []checker.Delivery, indexes []int) report.Windows {
+	var byFleet []report.Windows
+	var changes []report.Change
+	for fleetIndex := range r.report.LatencyMsByFleet {
+		changes = changes[:0]
+		for _, index := range indexes {
+			if spread := deliveries[index].Spread; spread != nil && spread.GetFleetArrival(fleetIndex) != 0 {
+				changes = append(changes, r.newChange(&r.evidence.Calls[index], deliveries[index], spread.GetFleetArrival(fleetIndex)))
+			}
+		}
+		byFleet = append(byFleet, timeline.SplitWindows(changes))
+	}
+	return report.ComputeMedianWindows(byFleet)
+}
+
 // measureTenants sets the report's LatencyMsByTenant and LatencyMsByPeriod. A tenant is large if it is at any time of the run.
 func (r *run) measureTenants(timeline *report.Timeline, deliveries []checker.Delivery) {
 	var ownership workload.Ownership
@@ -34,7 +50,12 @@ func (r *run) measureTenants(timeline *report.Timeline, deliveries []checker.Del
 	var small []report.Change
 	large := map[*workload.TenantSize][]report.Change{}
 	// A period has the latencies of the small tenants and those of the large ones.
-	periods := make([]struct{ small, large []time.Duration }, len(r.workload.Periods))
+	periods := make([]struct {
+		small, large []time.Duration
+		smallIndexes []int
+	}, len(r.workload.Periods))
+	// callIndexes has the small tenants' calls under nil.
+	callIndexes := map[*workload.TenantSize][]int{}
 	for index := r.setupCount; index < len(owners); index++ {
 		call, owner := &r.evidence.Calls[index], owners[index]
 		finished := r.getFinishTime(call, deliveries[index])
@@ -45,15 +66,15 @@ func (r *run) measureTenants(timeline *report.Timeline, deliveries []checker.Del
 		}
 		change := r.newChange(call, deliveries[index], finished)
 		if isLarge {
-			large[owner] = append(large[owner], change)
+			large[owner], callIndexes[owner] = append(large[owner], change), append(callIndexes[owner], index)
 		} else {
-			small = append(small, change)
+			small, callIndexes[nil] = append(small, change), append(callIndexes[nil], index)
 		}
 		for periodIndex, period := range r.workload.Periods {
 			if latencies := &periods[periodIndex]; period.Contains(planned.At) && isLarge {
 				latencies.large = append(latencies.large, change.Latency)
 			} else if period.Contains(planned.At) {
-				latencies.small = append(latencies.small, change.Latency)
+				latencies.small, latencies.smallIndexes = append(latencies.small, change.Latency), append(latencies.smallIndexes, index)
 			}
 		}
 	}
@@ -61,13 +82,17 @@ func (r *run) measureTenants(timeline *report.Timeline, deliveries []checker.Del
 		r.report.LatencyMsByPeriod = append(r.report.LatencyMsByPeriod, report.PeriodLatency{
 			Name: period.Name, AtMs: report.ToMilliseconds(period.Start), EndMs: report.ToMilliseconds(period.End),
 			Small: report.NewDistribution(periods[index].small), Large: report.NewDistribution(periods[index].large),
+			SmallByMedianFleet: r.measureMedianFleet(timeline, deliveries, periods[index].smallIndexes).All,
 		})
 	}
 	result := &r.report.LatencyMsByTenant
-	result.Small = timeline.SplitWindows(small)
+	result.Small, result.SmallByMedianFleet = timeline.SplitWindows(small), r.measureMedianFleet(timeline, deliveries, callIndexes[nil])
 	for _, owner := range slices.SortedFunc(maps.Keys(large), func(a, b *workload.TenantSize) int {
 		return cmp.Or(cmp.Compare(b.PeakPortCount, a.PeakPortCount), cmp.Compare(a.Name, b.Name))
 	}) {
-		result.Large = append(result.Large, report.TenantLatency{Tenant: owner.Name, PortCount: owner.PeakPortCount, Windows: timeline.SplitWindows(large[owner])})
+		result.Large = append(result.Large, report.TenantLatency{
+			Tenant: owner.Name, PortCount: owner.PeakPortCount, Windows: timeline.SplitWindows(large[owner]),
+			MedianFleet: r.measureMedianFleet(timeline, deliveries, callIndexes[owner]),
+		})
 	}
 }

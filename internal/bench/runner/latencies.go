@@ -27,6 +27,10 @@ func (r *run) measureLatencies(deliveries []checker.Delivery) {
 		"acknowledgement", format(result.AcknowledgementMs), "convergence", result.ConvergenceMs, "false_failovers", result.FalseFailovers)
 	r.measureFleets(timeline, deliveries)
 	r.measureTenants(timeline, deliveries)
+	if tenants := result.LatencyMsByTenant; len(tenants.Large) > 0 {
+		r.Logger.Info("latency of the median fleet", "small_steady", format(tenants.SmallByMedianFleet.Steady), "small_fault", format(tenants.SmallByMedianFleet.Fault),
+			"largest_steady", format(tenants.Large[0].MedianFleet.Steady), "largest_fault", format(tenants.Large[0].MedianFleet.Fault))
+	}
 	r.measureFloor(timeline)
 	r.measurePhases(timeline, deliveries)
 }
