@@ -194,6 +194,9 @@ func (srv *Server) exchangeProgress(ctx context.Context) {
 		// A report without progress shows that the controller runs. On a congested link, the reports slow down with the deltas.
 		isBusy := sentVersion != reportedVersion || sentVersion != s.publishedVersion.Load()
 		age, interval := now.Sub(reportedAt), max(progressInterval/2, time.Duration(s.controllerCount.Load())*reportIntervalPerController)
+		if srv.sender.hasHeavyLoad.Load() { // Only a verdict starts a backup then, and the reports would be a fifth of the packets.
+			interval = max(interval, tickInterval)
+		}
 		if s.hasAgents.Load() && (age >= backup.MaxReportInterval || isBusy && float64(age) >= float64(interval)*srv.packetLimiter.GetSlowdown()) {
 			reportedVersion, reportedAt = sentVersion, now
 			report := backup.Report{
@@ -241,7 +244,7 @@ func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPendin
 		isDue, isExempt := m.IsLate && hasCapacity, m.isFailing || m.Lag >= backup.SlowLag && lateCount <= max(1, len(masters)/4)
 		// Under a heavy load every master is late by design, and each backup's delta takes the place of a session's.
 		if srv.sender.hasHeavyLoad.Load() {
-			isDue, isExempt = m.IsLate && (m.isFailing || !m.IsReporting(now)) && !srv.isLinkOverloaded.Load(), true
+			isDue, isExempt = m.IsLate && m.isFailing && !srv.isLinkOverloaded.Load(), true
 		}
 		if m.budget.Admit(isDue && !isExempt, now) || isDue && isExempt {
 			m.gap.Store(&gap{m.SentVersion, min(m.SentVersion, sent.GetVersionBefore(now.Add(-m.Lag-maxDeliveryTime)))})

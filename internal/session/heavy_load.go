@@ -49,7 +49,8 @@ func (s *sender) getLoadLimit(now time.Time) float64 {
 // getPlannedDelay returns the time between a session's deltas that this limit intends. It is no backlog: admission
 // would otherwise hold the heavy tenants back until the limit ends. It requires Server.mutex.
 func (s *sender) getPlannedDelay(now time.Time) time.Duration {
-	const packetsPerDelta = 2.5
+	// A delta has about two packets, and the charged ones take up to half of the budget.
+	const packetsPerDelta = 4
 	if !s.heavyLoad.isLimiting(now) {
 		return 0
 	}
