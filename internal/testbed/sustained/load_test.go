@@ -2,8 +2,10 @@ package sustained
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +40,7 @@ const (
 	// One in repeatInterval requests is sent again, repeatDelay later or at the end of the load.
 	repeatInterval = 100
 	repeatDelay    = intent.RequestRetention - 15*time.Second
+	retryInterval  = 100 * time.Millisecond
 	reportInterval = 30 * time.Second
 )
 
@@ -93,6 +96,18 @@ func (c *loadedCluster) newClient(t *testing.T) *client.Client {
 	return created
 }
 
+// applyRequest repeats request until its outcome is definite. A controller refuses the calls beyond its limit, as after a stall.
+func applyRequest(t *testing.T, api *client.Client, request *holdfastv1.ApplyRequest) (version uint64) {
+	for ; !t.Failed(); time.Sleep(retryInterval + rand.N(retryInterval)) {
+		version, err := api.Apply(t.Context(), request)
+		if isIndefinite := errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrOutcomeUnknown); !isIndefinite || time.Since(request.IssuedAt.AsTime()) > intent.RequestRetention {
+			assert.NoError(t, err)
+			return version
+		}
+	}
+	return 0
+}
+
 // runLoad sends changes until ctx ends, and returns their number once all are acknowledged.
 func (c *loadedCluster) runLoad(ctx context.Context, t *testing.T) (changeCount int) {
 	var senders sync.WaitGroup
@@ -112,9 +127,7 @@ func (c *loadedCluster) runLoad(ctx context.Context, t *testing.T) (changeCount 
 				<-predecessor
 			}
 			sent := acknowledgedRequest{request: client.NewApplyRequest(operation), sentAt: time.Now()}
-			var err error
-			sent.version, err = c.clients[number%clientCount].Apply(t.Context(), sent.request)
-			assert.NoError(t, err)
+			sent.version = applyRequest(t, c.clients[number%clientCount], sent.request)
 			close(done)
 			<-slots
 			c.mutex.Lock()
@@ -145,9 +158,7 @@ func (c *loadedCluster) repeatRequests(t *testing.T, minAge time.Duration) (repe
 		var senders sync.WaitGroup
 		for _, first := range batch {
 			senders.Go(func() {
-				version, err := c.clients[0].Apply(t.Context(), first.request)
-				assert.NoError(t, err)
-				assert.Equal(t, first.version, version, "version of a request that is repeated after %v", time.Since(first.sentAt))
+				assert.Equal(t, first.version, applyRequest(t, c.clients[0], first.request), "version of a request that is repeated after %v", time.Since(first.sentAt))
 			})
 		}
 		senders.Wait()
