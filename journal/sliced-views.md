@@ -36,7 +36,7 @@ The agent declares which partitions are pending, and which batches are slices. T
 Slices take the write off other tenants' path, but not the transfer. Two changes reduce it:
 
 - **Images with a tail.** A busy tenant's view enters some switch all the time, and each of its changes invalidated the packed image. The image now stays, with its later changes appended, until these are 1/32 of it.
-- **Staggered deltas.** A heavy tenant's deltas left for all its switches at once, and other tenants' deltas waited behind that burst. The sessions now take turns in eight phases of its interval.
+- **Staggered deltas.** A heavy tenant's deltas left for all its switches at once, and other tenants' deltas waited behind that burst. The sessions took turns in eight phases of its interval, which [lost](#the-staggering-lost) and was removed.
 
 ## Measurements
 
@@ -59,10 +59,29 @@ On one real Open vSwitch and three busy cores, a tenant of 50,000 ports entered 
 
 On 32 cores, with three real switches and `--agent-fraction 0.02`, other tenants' worst delay on Open vSwitch was 88 ms in one run, and their p99 23. That tenant started 10,000 ports in transactions of 100.
 
-**The staggering has no measured gain.** The one run of `churn` with it had 5.1 / 36, mostly in `receive` and `write`. That build also had backups, and the host took 1.9 cores, so the cause is unknown. Raising `minStaggeredInterval` turns it off for a comparison.
+### The staggering lost
+
+The same command with `--bulk-load churn` at `11ecdaf8`, alternately with a build whose `minStaggeredInterval` turned it off. Figures are the other tenants' p50 / p99, with the stolen cores in parentheses.
+
+| Variant | Runs |
+|---|---|
+| No bulk load | 4.0 / 8.2 (0.27); 3.6 / 6.7 (0.05) |
+| With the phases | 4.4 / 13.0 (0.52); 4.0 / 8.7 (0.22); 4.0 / 8.8 (0.11) |
+| Without them | 5.3 / 11.9 (2.4); 3.8 / 7.8 (0.04); 3.9 / 8.4 (0.13) |
+
+The guess was that 740 deltas at once occupy the fleet's cores for 4 ms of every 40. But a narrow change already overtakes them in the sender, and the phases cost the fleet 0.4 cores more. The commit "session: send a heavy tenant's deltas without phases" removes them.
+
+An earlier series at `dac694e8`, on a busier host, had 125 (5.8 stolen) and 1,333 (15) with the phases, and 55 (4.8) and 11.6 (0.36) without. Nearly all of those delays were in `receive` and `write`: the simulated switches lacked cores.
+
+## Gateways
+
+A new candidate of a gateway got its routing domain in one batch. It is now inactive like a port: its `LocalGateway` entries follow the last slice. The election needed no change, because a candidate already claims nothing before the switch has the flow of its zone.
+
+A gateway's flows, unlike a port's, have keys that another entry can take over, such as its address. The checker therefore only bounds the writes of a batch in which an inactive gateway changes, by that gateway's flows. The table must still be exact. With an exact count, at least 8 of 400 random runs had false violations.
+
+**Cost.** If one change replaces all candidates, the router has no gateway until the last slice, which is later than the end of one batch was.
 
 ## What stands in the way
 
-- **A view is still transferred and decoded in order** with other tenants' deltas: about 3 ms for 30,000 entries and 15 ms for 150,000, and the link's time. Slices in the protocol would need digests of partial views.
-- **`both` misses 30 ms.** Its one transaction reaches 740 simulated switches and costs each about 10 ms of CPU, at least half of it before the next delta. They share 32 cores, which real hypervisors do not. Its commit takes 40 ms too.
-- **A gateway is always active,** so a large routing domain enters it in one batch.
+- **A view is still transferred and decoded in order** with other tenants' deltas: about 3 ms for 30,000 entries and 15 ms for 150,000, and the link's time. Slices in the protocol would need digests of partial views. Beside `churn`, `receive` has 3 ms of the slowest 1% of the changes, and 2.2 to 2.5 ms without it.
+- **`both` and `large-flood` miss 30 ms with 800 agents on one machine.** A transaction is atomic on each switch, and later changes follow it in order. It reaches 740 simulated switches, which share 32 cores. With 20 agents, each has a core as on real hypervisors, and the p99 beside `both` is 11.9 ms instead of 459. The profile of a fleet has no dominant part: verifying 24%, deferring 14%, compiling 12% and writing 12%. Even at 3.5 ms per switch, a third of a microsecond per entry, the fleet would need 90 ms after a commit of 60 ms. A p99 of 30 ms allows 90 ms for both.

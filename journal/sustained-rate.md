@@ -39,3 +39,19 @@ The limit of 75% was a second trap: it capped the heavy rate below the offered r
 **Part of the backlog is the benchmark's.** Six ports each get 0.3% of the changes, in order. At 50,000/s that is one every 6.7 ms, which is less than an acknowledgement takes at that load. Their queues grow by about 700 changes a second in all, whatever the cluster's capacity.
 
 **The target is still not shown.** On 32 cores, `f4519a6` held 49,000 to 49,500 a second for 90 s. A later build, with backups, ran on 16 cores beside a `nalora-10x` benchmark on the other 16. Its intervals of 20 s had 49,000, 49,100, 49,200, 46,700, 43,600, 43,900 and 38,800. That decline began while the neighbor was at its busiest, and was not profiled.
+
+## Ten minutes
+
+`holdfast bench` records each change, in several KB until its check ends, so it cannot run 30 million. `internal/testbed/sustained` generates the same mix on demand, without the six hot ports. It sends one request in a hundred again after 165 s, and expects the same version.
+
+One run at `dac694e8` plus that test, with three controllers and 8 agents on a virtual machine of 32 cores. Its host took 1.3 to 7.7 of them.
+
+| Minutes | Changes/s in each 30 s | p99 of the acknowledgement, ms | A controller's peak, MiB |
+|---|---|---|---|
+| 0 to 3 | 49,844 to 50,146 | 82 to 1,496 | 3,777 |
+| 3 to 7.5 | 49,966 to 50,072 | 43 to 180 | 4,480 |
+| 7.5 to 10 | 49,763 to 50,111 | 289 to 1,098 | 4,596 |
+
+All 29,999,966 changes were applied, and all 300,000 repeated requests had their first version. The three worst intervals were those with the most stolen cores. The leader used 4.8 cores, a follower 2.2, and the machine wrote 345 MB/s.
+
+The earlier sag did not recur. The slowest single change took 47 s. Such changes are probably those of a hot tenant's router, of which 50 a second run in order, while an acknowledgement took 40 ms; that was not traced.

@@ -86,12 +86,44 @@ Single runs of the command above on 32 cores, in this order. The variants are th
 
 A pair on 16 busy cores each, before this change, had a p99 of 95, and 74 for `b605e35`. In the run with 103, most of the slowest changes were last in `schedule` or `client`, and the floor was late too: both are in the driver's process, which also runs the flood's 10,000 callers. The comparison needs repeating with more runs, and with the flood in a process of its own.
 
-## What stands in the way
-
-- **`churn` and `both`** are limited by the size of the tenant's view and not by its rate: see [sliced-views.md](sliced-views.md#what-stands-in-the-way). Admission delays nothing in the former, and cannot divide the latter's atomic transaction.
-- **A flood's first 40 ms** start 10,000 goroutines in the benchmark's own process, on the other tenants' client. With constant rates, 187 to 196 of the slowest 199 changes were last in `schedule` or `client`.
-- A controller without sessions knows only the median of the others' 90th percentiles, once a second.
-
 ## Faster growth while the delivery is idle
 
-The commit "Let wide work grow quickly while the delivery is idle" passes `TestFastLargeTenantIsNotDelayedAtItsStart`, and the next commit removes it. Beside `flood`, in one run on 32 cores, other tenants' p99 was 92 ms with it, and 82 of the slowest 100 changes were last in `receive` or `write`. A run without it had 75 ms, mostly in `client`, but on an earlier build without backups. Alternating runs of one build would decide it.
+A tenant that started with 10,000 changes/s was delayed for seconds, because wide work grew by 10% per sample. It now grows by 25% while the switches' tail and the sender are below 40% of their limits, and one slow sample no longer halves the rate. That change had been tried and removed once, after a single run of `flood` with a p99 of 92 ms against 75.
+
+Both of those figures were the driver's. In a run at `dac694e8` with a p99 of 48 ms, the slowest changes were those of the 300 ms after the flood's start, in `schedule`, and the floor's p99 was 49 ms too. The driver was creating 10,000 goroutines, whose stacks took new pages. It now creates them before the load.
+
+| `flood`, 32 cores | Stolen | Others' p50 / p99 | Their worst | The flood's changes |
+|---|---|---|---|---|
+| `dac694e8` | 0.62 | 5.4 / 48 | 140 | 27,048 |
+| `11ecdaf8`, with both changes | 0.12; 0.09 | 5.0 / 27; 5.2 / 18 | 87; 87 | 32,110; 55,874 |
+| The same without the [phases](sliced-views.md#the-staggering-lost) | 0.07 | 4.8 / 57 | 186 | 29,879 |
+
+After the first 200 ms, no change of those three runs took over 28 ms, also where the flood reached 5,000 changes/s. So the faster growth costs the others nothing that these runs show.
+
+## A delay with another cause
+
+In a full run of [`region`](region.md), the large tenants stayed queued from the first second to the last. Outside the burst and the fault, the masters reported a 90th percentile of 20 to 60 ms in the median. The usual delay had been learned before the load, as 0, so this was a lasting shortage. Each report also counted for ten samples.
+
+| Change | Why |
+|---|---|
+| The other controllers' reports count from 100 ms | They come once a second. The [masters' lag](master-lag.md) is the fast signal now. |
+| A delay of up to 100 ms that remains for 1 s at the least rate is subtracted from later samples, until it has been gone for 3 s | Delaying the heavy tenants has been tried then, and has not helped. |
+
+`TestDelayWithAnotherCauseDoesNotHoldALargeTenantForGood` fails without the second. **Cost:** a flood can then keep the delay up to 20 ms above what was learned, also after its first cause has ended.
+
+## Other shapes
+
+Replays beside 2,000 changes/s of tenants with 60,000 ports, at `11ecdaf8`. One controller, 80 agents and the driver shared 4 cores. These are single runs, and none had a violation.
+
+| Shape | Others' p50 / p99 | Its own |
+|---|---|---|
+| 40 tenants of 1,000 ports, each with 100 changes/s, reusing each address at once | 2.3 / 7.1 | 3.6 / 10.2 |
+| A tenant creates 15,000 ports at 3,000/s, and deletes them as fast | 2.6 / 14.6 | 39 / 50 |
+| The view of a 20,000-port tenant enters a switch and leaves it 20 ms later, 25 times a second | 1.0 / 7.8 | 22 / 53 |
+| 10,000 migrations of one tenant, released at once | 1.2 / 14.1 | 853 / 1,692 |
+
+## What stands in the way
+
+- **A flood's first 10,000 calls** arrive within 40 ms, on the stream that the other tenants use. One goroutine of the controller decodes them in order, at about 10 µs each, and it learns a call's tenant only then. Whether the p99 of 12 s is below 30 ms depends on whether that takes 90 or 190 ms. Converting equal refusals once in the client would save 1.7 µs each, and was not kept.
+- **A backlog that is released at once** starts at 2,300 changes/s, and the rate needs a second to triple. The switches' capacity shows only when it is used.
+- **`both`** is limited by the size of its atomic transaction: see [sliced-views.md](sliced-views.md#what-stands-in-the-way).
