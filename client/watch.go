@@ -77,15 +77,9 @@ func newIntentStub(target *endpoint) api.IntentServiceClient {
 // It returns the error of handle or of ctx, ErrCompacted, a rejection of the request, or
 // the last failure after no controller has served it for DefaultTimeout.
 func (c *Client) Watch(ctx context.Context, request *holdfastv1.WatchRequest, handle func(*holdfastv1.WatchResponse) error) error {
-	request = request.CloneVT()
 	// incomplete has the changes so far of a transaction that spans responses.
 	var incomplete []*holdfastv1.ResourceChange
-	open := func(ctx context.Context, stub api.IntentServiceClient) (*connect.ServerStreamForClient[holdfastv1.WatchResponse], error) {
-		incomplete = nil
-		return stub.Watch(ctx, connect.NewRequest(request))
-	}
-	var handlerError error
-	assemble := func(response *holdfastv1.WatchResponse) error {
+	return c.WatchParts(ctx, request, func() { incomplete = nil }, func(response *holdfastv1.WatchResponse) error {
 		if count := len(response.Transactions); count > 0 {
 			first, last := response.Transactions[0], response.Transactions[count-1]
 			first.Changes, incomplete = append(incomplete, first.Changes...), nil
@@ -93,15 +87,29 @@ func (c *Client) Watch(ctx context.Context, request *holdfastv1.WatchRequest, ha
 				incomplete, response.Transactions = last.Changes, response.Transactions[:count-1]
 			}
 		}
+		return handle(response)
+	})
+}
+
+// WatchParts is Watch for a caller that does not hold a whole transaction in memory: a coalesced one can have millions of changes.
+// A transaction with IsIncomplete continues in the next one, unless discardParts is called first. Its parts then do not count.
+func (c *Client) WatchParts(ctx context.Context, request *holdfastv1.WatchRequest, discardParts func(), handle func(*holdfastv1.WatchResponse) error) error {
+	request = request.CloneVT()
+	open := func(ctx context.Context, stub api.IntentServiceClient) (*connect.ServerStreamForClient[holdfastv1.WatchResponse], error) {
+		discardParts()
+		return stub.Watch(ctx, connect.NewRequest(request))
+	}
+	var handlerError error
+	advance := func(response *holdfastv1.WatchResponse) error {
 		request.FromVersion, request.HistoryId = new(response.Version), response.HistoryId
 		handlerError = handle(response)
 		return handlerError
 	}
 	// The leader has served the listing, and so has its snapshot.
-	err := followStream(ctx, c.pool, request.CoalesceBacklog, open, assemble)
+	err := followStream(ctx, c.pool, request.CoalesceBacklog, open, advance)
 	if request.CoalesceBacklog && handlerError == nil && connect.CodeOf(err) == connect.CodeInvalidArgument {
 		request.CoalesceBacklog = false // A controller of the previous release rejects the field.
-		return followStream(ctx, c.pool, false, open, assemble)
+		return followStream(ctx, c.pool, false, open, advance)
 	}
 	return err
 }

@@ -34,8 +34,10 @@ func (o *operator) watchResources(filter *holdfastv1.ListRequest, fromVersion *u
 		}
 		request.FromVersion, request.HistoryId, request.CoalesceBacklog = &listed.Version, listed.HistoryId, pageCount > 1
 	}
-	return o.explainWatchEnd(o.client.Watch(o.command.Context(), request, func(response *holdfastv1.WatchResponse) error {
-		return o.printTransactions(response.Transactions...)
+	var parts spool
+	defer parts.reset()
+	return o.explainWatchEnd(o.client.WatchParts(o.command.Context(), request, parts.reset, func(response *holdfastv1.WatchResponse) error {
+		return o.printTransactions(&parts, response.Transactions)
 	}))
 }
 
@@ -64,8 +66,7 @@ func (o *operator) printInitialListing(filter *holdfastv1.ListRequest) (last *ho
 				name := intentfile.GetResourceName(resource)
 				changes[index] = &holdfastv1.ResourceChange{Kind: name.Kind, Id: name.ID, Action: "list", Resource: resource}
 			}
-			output := bufio.NewWriterSize(&formatted, 64<<10)
-			return cmp.Or(o.printChanges(output, page.Version, changes, formatted.size == 0), output.Flush())
+			return o.spoolChanges(&formatted, page.Version, changes)
 		}
 	})
 	if err == nil {
@@ -106,7 +107,23 @@ func (o *operator) printTransaction(transaction *holdfastv1.WatchedTransaction, 
 	return err
 }
 
-func (o *operator) printTransactions(transactions ...*holdfastv1.WatchedTransaction) error {
+// addPart formats a part of a transaction into parts, and prints them all after the last one.
+func (o *operator) addPart(parts *spool, part *holdfastv1.WatchedTransaction) error {
+	if err := o.spoolChanges(parts, part.Version, part.Changes); err != nil || part.IsIncomplete {
+		return err
+	}
+	defer parts.reset()
+	part.Changes = nil
+	return o.printTransaction(part, func() error { return parts.copyRange(o.output, 0, parts.size) })
+}
+
+func (o *operator) spoolChanges(formatted *spool, version uint64, changes []*holdfastv1.ResourceChange) error {
+	output := bufio.NewWriterSize(formatted, 64<<10)
+	return cmp.Or(o.printChanges(output, version, changes, formatted.size == 0), output.Flush())
+}
+
+// printTransactions keeps an incomplete transaction in parts.
+func (o *operator) printTransactions(parts *spool, transactions []*holdfastv1.WatchedTransaction) error {
 	rows := newTable(o.output)
 	for _, transaction := range transactions {
 		for _, change := range transaction.Changes {
@@ -116,13 +133,8 @@ func (o *operator) printTransactions(transactions ...*holdfastv1.WatchedTransact
 		}
 		var err error
 		switch {
-		case transaction.IsCoalesced: // It may have millions of changes.
-			err = o.printTransaction(&holdfastv1.WatchedTransaction{Version: transaction.Version, IsCoalesced: true}, func() (err error) {
-				for start := 0; start < len(transaction.Changes) && err == nil; start += listPageSize {
-					err = o.printChanges(o.output, transaction.Version, transaction.Changes[start:min(start+listPageSize, len(transaction.Changes))], start == 0)
-				}
-				return err
-			})
+		case transaction.IsIncomplete || parts.size > 0:
+			err = o.addPart(parts, transaction)
 		case o.format == formatJSON:
 			err = printJSONLine(o.output, transaction)
 		default:
