@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -165,8 +166,8 @@ func (t *table) isWriteDue(isChanged bool, miss *vswitch.Miss) bool {
 	if hasNewWaiter {
 		p.scheduler.AddWait(time.Now())
 	}
-	if miss != nil && p.scheduler.AddMiss(miss) {
-		p.replayMisses(miss)
+	if miss != nil {
+		p.addMisses(miss)
 	}
 	now := time.Now()
 	if due, nextCall := p.scheduler.GetDueTime(now); due.After(now) {
@@ -239,13 +240,23 @@ func (p *pacer) recordWrite(next *write, err error) {
 	if err != nil || next.isWholeTable {
 		batch = nil
 	}
-	p.replayMisses(p.scheduler.RecordWrite(time.Now(), batch)...)
+	p.replayMisses(p.scheduler.RecordWrite(time.Now(), batch))
 	closeAll(p.heldWaiters)
 	p.heldWaiters = nil
 }
 
-func (p *pacer) replayMisses(misses ...*vswitch.Miss) {
-	for _, miss := range misses {
-		_ = p.cache.ReplayMiss(miss) // The guest repeats its packet.
+// addMisses also takes the misses that are queued behind first, because a round trip for each would not keep up with a stream.
+func (p *pacer) addMisses(first *vswitch.Miss) {
+	const maxCount = 32
+	misses := []*vswitch.Miss{first}
+	for len(misses) < maxCount && len(p.cache.Misses()) > 0 { // Only the writer receives from it.
+		misses = append(misses, <-p.cache.Misses())
+	}
+	p.replayMisses(slices.DeleteFunc(misses, func(miss *vswitch.Miss) bool { return !p.scheduler.AddMiss(miss) }))
+}
+
+func (p *pacer) replayMisses(misses []*vswitch.Miss) {
+	if len(misses) > 0 {
+		_ = p.cache.ReplayMisses(misses) // The guests repeat their packets.
 	}
 }

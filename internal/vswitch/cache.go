@@ -20,9 +20,9 @@ type Cache interface {
 	IsReportingMisses() bool
 	// Misses receives a rate-limited share of the packets that the tables of flow.MissPoints drop.
 	Misses() <-chan *Miss
-	// ReplayMiss passes a dropped packet through the current table, from the stage that had dropped it.
+	// ReplayMisses passes each packet of Misses through the current table, from the stage that had dropped it.
 	// A connection that was committed without the owner of an address gets the current one.
-	ReplayMiss(miss *Miss) error
+	ReplayMisses(misses []*Miss) error
 	// RefreshConnections makes the selected connections follow the last write before its revalidation
 	// reaches them. It works in the background and within a budget, so it may omit any of them.
 	RefreshConnections(selectors []ConnectionSelector)

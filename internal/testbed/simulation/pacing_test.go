@@ -28,7 +28,7 @@ func (*cachedSwitch) GetRevalidationCost() time.Duration         { return 400 * 
 func (*cachedSwitch) GetCountCost(vswitch.Counter) time.Duration { return 0 }
 func (*cachedSwitch) IsReportingMisses() bool                    { return true }
 func (*cachedSwitch) Misses() <-chan *vswitch.Miss               { return nil }
-func (*cachedSwitch) ReplayMiss(*vswitch.Miss) error             { return nil }
+func (*cachedSwitch) ReplayMisses([]*vswitch.Miss) error         { return nil }
 func (*cachedSwitch) IsProviderNetwork(uint32) bool              { return false }
 
 func (*cachedSwitch) RefreshConnections([]vswitch.ConnectionSelector) {}

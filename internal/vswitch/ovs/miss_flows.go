@@ -1,7 +1,6 @@
 package ovs
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +19,8 @@ const (
 	missMeterCount = 64
 	// missRetryInterval follows the refusal of a meter.
 	missRetryInterval = time.Minute
+	// maxReplayedLength leaves room for the actions in an OpenFlow message. A longer frame would fail its whole exchange.
+	maxReplayedLength = 63 << 10
 )
 
 func listMissMeters() (meters []flow.MeterConfig) {
@@ -116,32 +117,38 @@ func (s *Switch) reportMiss(packet *openflow.PacketIn) {
 	}
 }
 
-// ReplayMiss implements vswitch.Cache.
-func (s *Switch) ReplayMiss(miss *vswitch.Miss) error {
-	index := slices.IndexFunc(flow.MissPoints, func(point flow.MissPoint) bool { return point.Table == miss.Table })
-	if index < 0 {
-		return fmt.Errorf("table %d reports no misses", miss.Table)
+// ReplayMisses implements vswitch.Cache.
+func (s *Switch) ReplayMisses(misses []*vswitch.Miss) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.link == nil {
+		return errDisconnected
+	}
+	var packets []openflow.PacketOut
+	for _, miss := range misses {
+		packets = s.appendReplay(packets, miss)
+	}
+	return s.link.SendPackets(packets...)
+}
+
+// appendReplay requires mutex.
+func (s *Switch) appendReplay(packets []openflow.PacketOut, miss *vswitch.Miss) []openflow.PacketOut {
+	point := flow.MissPoints[slices.IndexFunc(flow.MissPoints, func(point flow.MissPoint) bool { return point.Table == miss.Table })]
+	if miss.Fields[flow.FieldConntrackState].Low&flow.StateTracked != 0 {
+		// The rules precede the commit, so a packet that they have dropped has not stored its owners.
+		clearsOwners := point.Table != flow.TableGroups && miss.Fields.LacksOwner()
+		actions := flow.NewGenerationActions(uint16(miss.Fields[flow.FieldConntrackZone].Low), s.link.cacheGeneration, clearsOwners)
+		if message := responder.EncodePacketError(miss.Frame); message != nil {
+			packets = append(packets, openflow.PacketOut{InPort: flow.PortAgent, Actions: actions, Frame: message})
+		}
+	}
+	if point.IsCopy() || len(miss.Frame) > maxReplayedLength {
+		return packets
 	}
 	inPort := uint32(miss.Fields[flow.FieldInPort].Low)
 	// A patch port is unknown to the datapath, which would drop the packet when conntrack returns it.
 	if input := (*s.boundInterfaces.Load())[inPort]; input != nil && input.isPatch() && miss.Fields[flow.FieldEthType].Low != flow.EthTypeARP {
 		inPort = flow.PortAgent
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.link == nil {
-		return errDisconnected
-	}
-	point := flow.MissPoints[index]
-	if quoted := responder.EncodePacketError(miss.Frame); quoted != nil && miss.Fields[flow.FieldConntrackState].Low&flow.StateTracked != 0 {
-		// The rules precede the commit, so a packet that they have dropped has not stored its owners.
-		clearsOwners := point.Table != flow.TableGroups && miss.Fields.LacksOwner()
-		if err := s.link.SendPacket(flow.PortAgent, flow.NewGenerationActions(uint16(miss.Fields[flow.FieldConntrackZone].Low), s.link.cacheGeneration, clearsOwners), quoted); err != nil {
-			return err
-		}
-	}
-	if point.IsCopy() {
-		return nil
-	}
-	return s.link.SendPacket(inPort, point.NewReplayActions(&miss.Fields), miss.Frame)
+	return append(packets, openflow.PacketOut{InPort: inPort, Actions: point.NewReplayActions(&miss.Fields), Frame: miss.Frame})
 }

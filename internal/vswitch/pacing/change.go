@@ -19,6 +19,8 @@ type change struct {
 	// isUsed means that packets are known to depend on the change, and misses has some that have lacked it.
 	isUsed bool
 	misses []*vswitch.Miss
+	// replayEnd is set once an addition has been written.
+	replayEnd time.Time
 	// usage is nil unless the change becomes urgent when a flow's counter shows a packet.
 	usage *usageCheck
 }

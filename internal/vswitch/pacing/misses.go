@@ -28,10 +28,9 @@ type missMatcher struct {
 	recent []*vswitch.Miss
 	// held are the packets that wait for the pending write.
 	held []*vswitch.Miss
-	// written has the additions of the last write that had any, until writtenExpiry.
-	written       []*change
-	writtenExpiry time.Time
-	// isReplayed has a hash of each frame that was replayed since that write. It ends the loop of a packet that misses again.
+	// written has the additions of the latest writes, each until its replayEnd or its deletion.
+	written []*change
+	// isReplayed has a hash of each frame that was replayed since the last of those. It ends the loop of a packet that misses again.
 	isReplayed map[uint64]bool
 }
 
@@ -113,7 +112,9 @@ func (s *Scheduler) AddMiss(miss *vswitch.Miss) (isReplayDue bool) {
 	switch {
 	case isHeld:
 		m.hold(miss)
-	case miss.Time.Before(m.writtenExpiry) && slices.ContainsFunc(m.written, func(written *change) bool { return s.isReplayable(miss, written) }):
+	case slices.ContainsFunc(m.written, func(written *change) bool {
+		return miss.Time.Before(written.replayEnd) && s.isReplayable(miss, written)
+	}):
 		return s.claimReplay(miss)
 	case miss.Table != flow.TableLocalSwitch: // A local port is urgent anyway, and a burst would displace the others.
 		m.recent = append(m.recent[max(0, len(m.recent)+1-recentMissCount):], miss)
@@ -138,18 +139,21 @@ func (s *Scheduler) releaseMisses(now time.Time, batch *vswitch.Batch) []*vswitc
 	m := &s.misses
 	held := m.held
 	m.held = nil
+	m.written = slices.DeleteFunc(m.written, func(written *change) bool {
+		return !now.Before(written.replayEnd) || s.changes[written.put.Key] != nil
+	})
 	if batch == nil {
 		return nil
 	}
-	var written []*change
+	earlierCount := len(m.written)
 	for _, current := range s.changes {
 		if current.isAddition() {
-			written = append(written, current)
+			current.replayEnd, m.written = now.Add(s.cache.GetRevalidationCost()+replayMargin), append(m.written, current)
 		}
 	}
-	if len(written) == 0 {
+	if len(m.written) == earlierCount {
 		return nil
 	}
-	m.written, m.writtenExpiry, m.isReplayed = written, now.Add(s.cache.GetRevalidationCost()+replayMargin), map[uint64]bool{}
+	m.written, m.isReplayed = m.written[min(earlierCount, max(0, len(m.written)-MaxExaminedCount)):], map[uint64]bool{}
 	return slices.DeleteFunc(held, func(miss *vswitch.Miss) bool { return !s.claimReplay(miss) })
 }

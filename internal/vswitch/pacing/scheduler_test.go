@@ -274,6 +274,7 @@ func TestPacketThatLacksAPendingFlowGetsIt(t *testing.T) {
 func TestWholeStreamToANewLocalPortIsReplayedUntilTheRevalidation(t *testing.T) {
 	f := newFixture()
 	require.True(t, f.change(nil, []flow.Flow{flow.NewLocalMAC(entry.PortMAC{Slot: 1, Network: 1, MAC: 100})}))
+	require.True(t, f.change(nil, []flow.Flow{flow.NewRoute(3, entry.Route{Network: 3})}), "another write must not end the replays")
 	for range 1000 {
 		f.addMiss(newMiss(flow.TableLocalSwitch, 1, map[flow.Field]uint64{flow.FieldEthDestination: 100}))
 		f.addMiss(newMiss(flow.TableLocalSwitch, 2, map[flow.Field]uint64{flow.FieldEthDestination: 100}))

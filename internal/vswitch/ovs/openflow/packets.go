@@ -80,25 +80,37 @@ func (c *Connection) readPacketIn(reader *bufio.Reader, statedLength int) error 
 	return nil
 }
 
-// SendPacket executes actions on frame, as if it had arrived at inPort.
-func (c *Connection) SendPacket(inPort uint32, actions []flow.Action, frame []byte) error {
-	request := c.newExchange()
-	if err := request.addPacketOut(inPort, actions, frame); err != nil {
-		return err
-	}
-	return c.runWithBarrier(request)
+// PacketOut executes Actions on Frame, as if it had arrived at InPort.
+type PacketOut struct {
+	InPort  uint32
+	Actions []flow.Action
+	Frame   []byte
 }
 
-// SendPacketBatch is SendPacket from flow.PortAgent for count packets, in one exchange.
-func (c *Connection) SendPacketBatch(count int, getPacket func(index int) (actions []flow.Action, frame []byte)) error {
+// SendPackets sends packets in one exchange, and in their order.
+func (c *Connection) SendPackets(packets ...PacketOut) error {
 	request := c.newExchange()
-	for index := range count {
-		actions, frame := getPacket(index)
-		if err := request.addPacketOut(flow.PortAgent, actions, frame); err != nil {
+	for _, packet := range packets {
+		if err := request.addPacketOut(packet.InPort, packet.Actions, packet.Frame); err != nil {
 			return err
 		}
 	}
 	return c.runWithBarrier(request)
+}
+
+// SendPacket is SendPackets for one packet.
+func (c *Connection) SendPacket(inPort uint32, actions []flow.Action, frame []byte) error {
+	return c.SendPackets(PacketOut{inPort, actions, frame})
+}
+
+// SendPacketBatch is SendPackets from flow.PortAgent for count packets.
+func (c *Connection) SendPacketBatch(count int, getPacket func(index int) (actions []flow.Action, frame []byte)) error {
+	packets := make([]PacketOut, count)
+	for index := range packets {
+		actions, frame := getPacket(index)
+		packets[index] = PacketOut{flow.PortAgent, actions, frame}
+	}
+	return c.SendPackets(packets...)
 }
 
 func (e *exchange) addPacketOut(inPort uint32, actions []flow.Action, frame []byte) error {
