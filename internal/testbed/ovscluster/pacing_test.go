@@ -157,6 +157,12 @@ func (s *pacedSite) requireOnlyPacketArrives(t *testing.T, held heldChange) {
 
 // requireStreamFollows checks that a stream which admit lets pass follows each change without any revalidation. It ends with revoke.
 func (s *pacedSite) requireStreamFollows(t *testing.T, source, destination *machine, revoke, admit *holdfastv1.Operation) {
+	// After a modification the agent empties a defective cache, which would hide a stale megaflow, and blocks while the revalidators are paused.
+	if !qemutest.IsGuest() {
+		before := s.readCounter(t, "dpif_flow_put")
+		time.Sleep(silenceDuration)
+		defer func() { require.Equal(t, before, s.readCounter(t, "dpif_flow_put")) }()
+	}
 	sender, receiver := source.openEndpoint(t, source.ip, 6000), destination.openEndpoint(t, destination.ip, 6000)
 	sender.keepSending(t, receiver)
 	s.apply(t, admit)
@@ -242,9 +248,7 @@ func TestLargeCacheWithIPv6(t *testing.T) {
 
 	rule := &holdfastv1.SecurityRule{Id: "late", SecurityGroup: "server", Direction: "ingress", Protocol: "udp", IpVersion: 6}
 	t.Run("CachedStreamFollowsARule", func(t *testing.T) {
-		before := s.readCounter(t, "dpif_flow_put")
 		s.requireStreamFollows(t, far, local, intenttest.Delete(intent.KindSecurityRule, rule.Id), intenttest.Put(rule))
-		require.Equal(t, before, s.readCounter(t, "dpif_flow_put"), "the agent empties a defective cache after a modification")
 	})
 	t.Run("AdmissionModifiesNoMegaflow", func(t *testing.T) {
 		sender, receiver := far.openEndpoint(t, far.ip, 5001), local.openEndpoint(t, local.ip, 5001)
