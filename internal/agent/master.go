@@ -233,7 +233,7 @@ func (s *selector) changeMaster(fault *leaveReason) bool {
 	}
 	if fault == errSilent && successor == nil {
 		// After a long silence, TCP retransmits too rarely to notice the end of a partition.
-		if _, leave := s.getSilenceDeadlines(); s.isDue(max(leave, m.lastRead+s.getAbandonTimeout())) {
+		if _, leave := s.getSilenceDeadlines(); s.isDue(max(leave, m.lastRead+abandonTimeout)) {
 			s.close(m.contact, fault, 0) // No other controller answers either, so this one gets no record.
 			return true
 		}

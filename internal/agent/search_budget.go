@@ -109,7 +109,7 @@ func (s *selector) defersProbe(c *contact) bool {
 // While most masters are saturated, a few voters without weight could not take their agents.
 func (s *selector) defersDial() bool {
 	hasWeight := func(c *contact) bool { return c.Weight > 0 && c.confirmedTime != 0 }
-	if s.master.contact != nil && s.isSaturationShared() && !protocol.CanUnweightedReplace(s.weightedCount, len(s.candidates)) && slices.ContainsFunc(s.contacts, hasWeight) {
+	if s.needsTransfer() && s.isSaturationShared() && !s.lacksPreferredContact() && !protocol.CanUnweightedReplace(s.weightedCount, len(s.candidates)) && slices.ContainsFunc(s.contacts, hasWeight) {
 		return true
 	}
 	return s.master.contact != nil && s.master.status.IsCongested && len(s.contacts) > 0 && !s.isDue(s.nextDial+congestedProbeInterval)

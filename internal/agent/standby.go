@@ -84,7 +84,7 @@ func (s *selector) maintainStandby() {
 		}
 		return
 	}
-	if s.master.isSwept() && (s.master.status.ShedsAgent || !s.isMasterBacklogged() && !s.isSaturationShared()) {
+	if s.master.isSwept() && (s.master.status.ShedsAgent || !s.isMasterBacklogged() && !s.isSaturationShared() || s.lacksPreferredContact()) {
 		s.dialBetterStandby()
 	}
 	for _, c := range s.contacts {

@@ -8,31 +8,29 @@ import (
 // This file has the selector's decisions about saturated controllers. Their work would follow their agents,
 // so an agent leaves one only by a transfer, which its successor admits. See journal/saturation.md.
 
-const (
-	// transferInterval is the mean time between two requests of an agent that its master sheds.
-	transferInterval = 250 * time.Millisecond
-	// saturatedAbandonTimeout replaces abandonTimeout for a saturated master.
-	saturatedAbandonTimeout = 2 * contactTimeout
-)
+// transferInterval is the mean time between two requests of an agent that its master sheds.
+const transferInterval = 250 * time.Millisecond
 
-// isSaturationShared reports whether the master, or a standby that still answers, has said that most masters are saturated.
+// isSaturationShared reports whether the master, or a standby, has said that most masters are saturated.
 func (s *selector) isSaturationShared() bool {
 	return s.master.contact != nil && s.master.status.IsSaturationShared ||
 		slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.status.IsSaturationShared && !s.isOtherCluster(c.candidate) })
 }
 
 // needsTransfer reports whether the agent leaves its master for a failure only if the successor has admitted it.
-// A silent master with a verdict will not drain its backlog.
+// A silent master may be dead, unless a standby has since answered without a verdict.
 func (s *selector) needsTransfer() bool {
 	m := &s.master
-	return m.contact != nil && (m.status.IsSaturated || s.isSaturationShared()) && (m.failure != errSilent || s.findVerdict() == nil)
+	if m.contact == nil || !m.status.IsSaturated && !s.isSaturationShared() {
+		return false
+	}
+	return m.failure != errSilent || s.findVerdict() == nil && slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.confirmedTime >= m.failureStart })
 }
 
-func (s *selector) getAbandonTimeout() time.Duration {
-	if s.needsTransfer() {
-		return saturatedAbandonTimeout
-	}
-	return abandonTimeout
+// lacksPreferredContact reports whether the agent could dial a controller that it prefers to its master. That one may have returned, and would end a saturation.
+func (s *selector) lacksPreferredContact() bool {
+	preferred := s.candidates[:min(s.getRank(s.master.peerName), uint(len(s.candidates)))]
+	return slices.ContainsFunc(preferred, func(c *candidate) bool { return c.Weight > 0 && !s.isSuspected(c.Name) && s.canDial(c) })
 }
 
 // sharesSaturation reports whether c lags as most masters do, which is no reason to avoid it.

@@ -111,3 +111,31 @@ func TestSaturatedMasterThatFreezesIsLeftForASaturatedController(t *testing.T) {
 	m.setBehavior(0, 1, behaviorPaused)
 	m.waitUntil(3*time.Second, func() bool { return len(m.hellos) > 0 })
 }
+
+func TestAgentReturnsToItsFirstChoiceDuringASharedSaturation(t *testing.T) {
+	for _, current := range []behavior{behaviorHealthy, behaviorExecuting} {
+		m := newSteadyModel(t, 1, 5)
+		first := m.selector.candidates[0]
+		m.setBehavior(0, 1, behaviorStopped)
+		m.runFor(10 * time.Second)
+		m.saturate(5, func(c *modelConnection) {
+			isFirst := c.candidate == first
+			c.status.IsSaturated, c.status.AcceptsReturn, c.status.AcceptsTransfer = !isFirst, isFirst, isFirst
+		})
+		m.setBehavior(1, 5, current)
+		m.setBehavior(0, 1, behaviorStopped)
+		m.runFor(10 * time.Second)
+		m.setBehavior(0, 1, behaviorHealthy)
+		m.waitUntil(12*time.Second, func() bool { return m.selector.master.contact != nil && m.selector.master.candidate == first })
+	}
+}
+
+func TestSaturatedMasterThatFallsSilentWithItsStandbysIsLeftInTime(t *testing.T) {
+	runWithSeeds(t, 10, func(t *testing.T, seed uint64) {
+		m := newSteadyModel(t, seed, 7)
+		m.completeStatus = func(c *modelConnection) { c.status.IsSaturated, c.status.IsSaturationShared = true, true }
+		m.runFor(5 * time.Second)
+		m.setBehavior(0, 3, behaviorSilent)
+		m.waitUntil(abandonTimeout+minBackoff, func() bool { return len(m.hellos) > 0 })
+	})
+}
