@@ -216,7 +216,7 @@ func (l *loadEstimator) getGrowth() float64 {
 
 func (l *loadEstimator) getAllowance() float64 {
 	if l.masters.isActive() {
-		return lagAllowance
+		return l.masters.getAllowance()
 	}
 	return min(max(baseAllowance, l.sampledLightWork.rate/2), l.allowanceLimit)
 }

@@ -4,14 +4,16 @@ import "time"
 
 const (
 	// maxMasterLag starts the limit of lagLimiter, which steers the lag toward targetMasterLag within about drainDuration.
-	maxMasterLag    = 100 * time.Millisecond
+	maxMasterLag    = 200 * time.Millisecond
 	targetMasterLag = maxMasterLag / 2
 	drainDuration   = time.Second
 	// The lag shows a change of the limit only several samples later, so one sample corrects lagGain of the error, within these factors.
 	lagGain                    = 0.3
 	minLagFactor, maxLagFactor = 0.85, 1.15
-	// lagAllowance replaces the allowance meanwhile. The tenants above it take turns, so those with the most work wait.
-	lagAllowance = 1000
+	// The allowance is baseAllowance meanwhile, which ordinary tenants stay within. The tenants above it take turns, so those with
+	// the most work wait. If the lag passes severeMasterLag nevertheless, it is severeAllowance until the lag is below half of that.
+	severeMasterLag = time.Second
+	severeAllowance = 1000
 )
 
 // lagLimiter limits the work of all tenants while the masters fall behind the log. Light tenants can cause that as well as
@@ -21,6 +23,14 @@ type lagLimiter struct {
 	workLimit   float64
 	activeFor   time.Duration
 	previousLag time.Duration
+	isSevere    bool
+}
+
+func (l *lagLimiter) getAllowance() float64 {
+	if l.isSevere {
+		return severeAllowance
+	}
+	return baseAllowance
 }
 
 func (l *lagLimiter) isActive() bool { return l.activeFor > 0 }
@@ -37,6 +47,7 @@ func (l *lagLimiter) addSample(elapsed, lag, maxLag time.Duration, workRate floa
 	} else {
 		l.activeFor = max(0, l.activeFor-elapsed)
 	}
+	l.isSevere = min(lag, l.previousLag) > severeMasterLag || l.isSevere && lag > severeMasterLag/2
 	factor := min(max(1-lagGain*excess, minLagFactor), maxLagFactor)
 	if lag < targetMasterLag/2 {
 		factor = maxWideGrowth
@@ -47,9 +58,9 @@ func (l *lagLimiter) addSample(elapsed, lag, maxLag time.Duration, workRate floa
 	l.workLimit, l.previousLag = min(l.workLimit*factor, 2*workRate), lag
 }
 
-// getHeavyRate returns what lightRate leaves of the limit. A heavy tenant gets at least as much as a
-// light one, and all get minLogRate, because the lag may have another cause.
+// getHeavyRate returns what lightRate leaves of the limit. A heavy tenant gets at least half of the
+// allowance, and all get minLogRate, because the lag may have another cause.
 func (l *lagLimiter) getHeavyRate(lightRate float64, heavyTenantCount int) float64 {
-	l.workLimit = max(l.workLimit, lightRate+max(lagAllowance*float64(1+heavyTenantCount), minLogRate))
+	l.workLimit = max(l.workLimit, lightRate+max(l.getAllowance()/2*float64(heavyTenantCount), minLogRate))
 	return l.workLimit - lightRate
 }

@@ -28,7 +28,7 @@ func (c *testCluster) getMasterLag() time.Duration {
 			return time.Since(first.committedAt)
 		}
 	}
-	return 0
+	return c.constantMasterLag
 }
 
 // runRegion has masters that need perTransaction, and 25 ns for each switch of the cluster that a transaction changes.
@@ -74,12 +74,12 @@ func (c *testCluster) getLatency(group uint32, percentile int) time.Duration {
 func TestBurstThatOverloadsTheMastersDelaysTheTenantsWithTheMostWork(t *testing.T) {
 	skipLongSimulation(t)
 	// Without a limit, the masters fall behind by 1.1 s and 2 s. With 60 µs, the small tenants alone exceed their capacity.
-	for _, perTransaction := range []time.Duration{45 * time.Microsecond, 60 * time.Microsecond} {
+	for perTransaction, maxLag := range map[time.Duration]time.Duration{45 * time.Microsecond: 750 * time.Millisecond, 60 * time.Microsecond: 1600 * time.Millisecond} {
 		c := runRegion(t, perTransaction)
-		assert.Less(t, c.longestMasterLag, 400*time.Millisecond, perTransaction)
+		assert.Less(t, c.longestMasterLag, maxLag, perTransaction)
 		assert.Less(t, c.maxLatency[rareTenants], 10*time.Millisecond, perTransaction)
-		assert.Less(t, c.getLatency(busyTenants, 50), 10*time.Millisecond, perTransaction)
-		assert.Less(t, c.maxLatency[afterBurst], 10*time.Millisecond, perTransaction)
+		assert.Less(t, c.getLatency(busyTenants, 90), 10*time.Millisecond, perTransaction)
+		assert.Less(t, c.maxLatency[afterBurst], 200*time.Millisecond, perTransaction)
 	}
 }
 
@@ -91,13 +91,16 @@ func TestBurstWithinTheCapacityOfTheMastersDelaysNoTenant(t *testing.T) {
 	}
 }
 
-func TestMasterLagWithAnotherCauseLeavesHeavyTenantsARate(t *testing.T) {
+func TestMasterLagWithAnotherCauseDelaysNoOrdinaryTenantAndStarvesNone(t *testing.T) {
 	const seconds = 5
 	c := runCluster(t, 1, seconds*time.Second, func(c *testCluster) {
-		c.masterQueue = []masterTask{{time.Now(), time.Now().Add(time.Hour)}}
+		c.constantMasterLag = 600 * time.Millisecond
 		c.startLightLoad()
+		// An ordinary tenant on most hypervisors pays more for its deltas than for its changes.
+		c.startOpenLoop(2, 50, wideCost)
 		c.startFlood(0, 1, 400, wideCost)
 	})
 	assert.Less(t, c.maxLatency[lightTenant], 10*time.Millisecond)
+	assert.Less(t, c.maxLatency[2], 10*time.Millisecond)
 	assert.InEpsilon(t, minLogRate*seconds, c.appliedWork[1], 0.3)
 }

@@ -41,8 +41,8 @@ type testCluster struct {
 	// executedCosts has the tenants whose transactions cost other than their estimates.
 	executedCosts map[uint32]Cost
 	// backlog is a delivery delay that no load causes.
-	backlog, tailBacklog time.Duration
-	senderPressure       float64
+	backlog, tailBacklog, constantMasterLag time.Duration
+	senderPressure                          float64
 	// switchCapacity, unless it is 0, is the entries per second that all switches write, in order.
 	switchCapacity float64
 	latency        time.Duration
