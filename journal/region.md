@@ -71,13 +71,63 @@ Runs 3 and 4 are slices of 3 masters and 4,000 agents, with backups. The hosts s
 
 In run 3 the apply loop fell behind with `Publish` at only 39% of a core. It released the lock every 2 ms, and then followed the writers and the transfers. It now holds the lock for four times its wait, at most 12 ms, and takes up to 448 changes at once. Its effect at ten times Nalora was not measured. Also, each new reader of a shared queue summed the sizes of all its queues, which was a fifth of `Publish`.
 
-## Open
+## One master on one machine
 
-1. **The deltas of agents that lag.** Above 16 KB a delta is a transfer, and each is sorted and compacted by itself. In run 4 that took 1.6 cores, in a few turns. A longer wait makes each delta larger, so the backlog stayed at 5 s. The agents have nearly the same changes, so compact each shared queue once.
-2. **When all masters lag, moving agents makes it worse.** In runs 1 to 3 they left one stale master for the next, and the handshakes and snapshots kept all of them behind.
-3. **Admission does not see a master that falls behind.** The leader has no agents, and committed the whole burst while the masters were seconds behind.
-4. **The loss and the return of a zone** have been measured only at `--scale 0.05` and below.
+`go test ./internal/session -run '^$' -bench RegionMaster -benchtime 1x` publishes the profile's changes in real time to 1,333 sessions and 2,666 backups' subscriptions. Its agents only read the versions, behind a link with a fixed packet rate. It reproduced the collapse in a minute, where a cluster takes ten. Single runs, on 6 cores of a loaded machine.
+
+### The limit
+
+| Resource | Count | Least |
+|---|---|---|
+| Deliveries | 1,000 large changes/s reach 78% of the agents; 5,000 small ones reach about 230 of 20,000 | 1,040,000 and 77,000 a second |
+| Bytes, in plain blocks | 46 per large change and agent | 385 Mbit/s |
+| Bytes, by their information | About 10 for a new port, and 4 for a deleted one, plus the small tenants' | About 90 Mbit/s |
+| Packets | Each agent has 58 small changes a second, so it needs a delta every 100 ms or sooner | 13,000 deltas/s |
+| The link | The nodes' tunnel carried 70,000 to 90,000 packets/s and 510 Mbit/s at best, and half of that on a host with steal | |
+| The lock | 15 µs per change for the store's own tables, and 3 µs per delta | 13% at 6,000 changes/s, and 34% in the burst |
+
+So plain blocks alone fill the link, and the first goal was fewer bytes.
+
+### What each change gained
+
+Delays are in ms, for the agents of a large tenant. The first two rows have a link of 35,000 packets/s, and the others one of 200,000.
+
+| Change | Delay p50 / p99 at 6,000 changes/s | In the burst | Mbit/s | Cores |
+|---|---|---|---|---|
+| Before | 380 / 440 | 570 / 750 | 220 | 1.6 to 2.8 |
+| Ranges of shared queues, packed once; backups read them too | 70 / 120 | 120 / 175 | 220 | 0.7 to 1.2 |
+| One notification per update, prefetching before the lock; sending at once | 9 / 38 | 14 / 35 | 430 | 1.1 to 1.3 |
+| The load limit | 45 / 81 | 78 / 101 | 258 | 0.7 to 1.2 |
+
+- **Shared queues** are now a log of decoded changes. A reader has no cursor, only the version of its last delta. A block states a whole value, so a range may start early, and rounding the start to an eighth of its length leaves few distinct ranges. A delta of 50 ms fell from about 2,100 bytes to 1,060. `TestCostOfABusyPartitionFallsAsItsSubscribersLag` keeps it so.
+- **Backups** took two thirds of a wide change's visits, and overwrote their log in 0.1 s. A subscriber's summary now leaves out the shared partitions, so a change visits no backup.
+- **The prefetching and the single notification** showed no gain by themselves: `Publish` took 32 µs per change before and after, at more deltas.
+- **A first version panicked** when an agent continued on a backup that was behind it. The random tests had no such agent; the first slice found it.
+- **With an unbounded queue in the link model**, the packet limiter took the queue for a new baseline in one of two runs, and the delay grew without end. The nodes' queue is short, so this was not pursued.
+
+Not built:
+
+| Option | Why not |
+|---|---|
+| Shards of the lock, or the store's tables outside of it | A view that enters a switch needs the tables at the published version. It is what remains for the burst: see [what stands in the way](#what-stands-in-the-way). |
+| Deltas that leave out a heavy tenant, or a view in transfer | A switch would be at no single version. The digest, the waits and the checker all assume one. |
+| An encoding with state for each session | Estimated at 17 bytes per change at any interval. Packed ranges have 21 at 50 ms and about 6 at 35 s, with no change to the protocol. |
+
+### The zone's return
+
+`BenchmarkZoneReturn` gives 96 agents their snapshot after 35 s, in which they missed 376,000 changes.
+
+| History | Agents that need sketches | Under the lock, per agent | Bytes per agent |
+|---|---|---|---|
+| 8 KiB per hypervisor, which was too short | All | 5.1 ms | 231,000, without the sketches' gain |
+| 16 KiB, which holds 686,000 changes; now 12 KiB | 10% | 0.75 ms | 112,000 |
+
+A large tenant's patch is one range of its shared queue. An image now merges its tail outside of the lock, and serves snapshots and sketches too. Before, each of those collected 150,000 entries anew.
+
+## The checker
+
+It did not finish at this size. Gateways put all tenants into one model, which visited every hypervisor for each router, and all ports of a hypervisor for each change. A large tenant's 1.7 billion deliveries each took a lock. The check of a full run now takes 7 minutes on 8 cores, and needs nearly 32 GiB.
 
 ## Question for the next runs
 
-With packed ranges, batched use of the lock and agents that stay, do 15 masters serve the whole profile through `zone-loss`, and which resource limits them?
+With the load limit and paced backups, do 15 masters serve the whole profile through `zone-loss`? If not, do 27, or is the limit a cost that every controller has?

@@ -194,7 +194,7 @@ func (srv *Server) exchangeProgress(ctx context.Context) {
 		// A report without progress shows that the controller runs. On a congested link, the reports slow down with the deltas.
 		isBusy := sentVersion != reportedVersion || sentVersion != s.publishedVersion.Load()
 		age, interval := now.Sub(reportedAt), max(progressInterval/2, time.Duration(s.controllerCount.Load())*reportIntervalPerController)
-		if srv.sender.hasHeavyLoad.Load() { // Only a verdict starts a backup then, and the reports would be a fifth of the packets.
+		if srv.sender.hasHeavyLoad.Load() { // Only a verdict starts a backup then, and the reports would be an eighth of the packets.
 			interval = max(interval, tickInterval)
 		}
 		if s.hasAgents.Load() && (age >= backup.MaxReportInterval || isBusy && float64(age) >= float64(interval)*srv.packetLimiter.GetSlowdown()) {
