@@ -84,7 +84,7 @@ In run 3 the apply loop fell behind with `Publish` at only 39% of a core. It rel
 | Bytes, by their information | About 10 for a new port, and 4 for a deleted one, plus the small tenants' | About 90 Mbit/s |
 | Packets | Each agent has 58 small changes a second, so it needs a delta every 100 ms or sooner | 13,000 deltas/s |
 | The link | The nodes' tunnel carried 70,000 to 90,000 packets/s and 510 Mbit/s at best, and half of that on a host with steal | |
-| The lock | 15 µs per change for the store's own tables, and 3 µs per delta | 13% at 6,000 changes/s, and 34% in the burst |
+| The lock | 13 µs per change for the store's own tables, and 3 µs per delta | 12% at 6,000 changes/s, and 30% in the burst |
 
 So plain blocks alone fill the link, and the first goal was fewer bytes.
 
@@ -111,7 +111,7 @@ Not built:
 |---|---|
 | Shards of the lock, or the store's tables outside of it | A view that enters a switch needs the tables at the published version. It is what remains for the burst: see [what stands in the way](#what-stands-in-the-way). |
 | Deltas that leave out a heavy tenant, or a view in transfer | A switch would be at no single version. The digest, the waits and the checker all assume one. |
-| An encoding with state for each session | Estimated at 17 bytes per change at any interval. Packed ranges have 21 at 50 ms and about 6 at 35 s, with no change to the protocol. |
+| An encoding with state for each session | Estimated at 17 bytes per change at any interval. Packed ranges have 21 at 50 ms and under 4 at 35 s, with no change to the protocol. |
 
 ### The zone's return
 

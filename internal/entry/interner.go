@@ -83,12 +83,17 @@ func (i *Interner) Resolve(key, value uint64) Entry {
 }
 
 func (i *Interner) resolveWide(key, value uint64) Entry {
+	words := i.resolveWords(key, value)
+	return words.newEntry()
+}
+
+func (i *Interner) resolveWords(key, value uint64) wideWords {
 	words := wideWords{wideKeyWordCount: value}
 	copy(words[:], i.state.items[uint32(key)].words[:])
 	if hasWideValue(key) {
 		copy(words[wideKeyWordCount:], i.state.items[value].words[:])
 	}
-	return words.newEntry()
+	return words
 }
 
 // Retain adds a reference to a result of Intern.

@@ -3,7 +3,6 @@ package entry
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 )
 
 // A block of operationWide exists from feature version 5. After its count it has one byte, OperationPut or
@@ -23,23 +22,24 @@ func getWideWordCount(operation Operation) int {
 }
 
 func (e *Encoder) addWideBlocks(operation Operation, partition PartitionID, entries []Entry) {
-	if len(entries) == 0 {
-		return
-	}
+	e.addWordBlocks(operation, partition, len(entries), func(index int) wideWords { return entries[index].getWords() })
+}
+
+func (e *Encoder) addWordBlocks(operation Operation, partition PartitionID, totalCount int, getWords func(index int) wideWords) {
 	var payload []byte
-	for block := range slices.Chunk(entries, maxRunLength) {
+	for start := 0; start < totalCount; start += maxRunLength {
 		var columns [len(wideWords{})][maxRunLength]uint64
-		first := block[0].getWords()
-		for index, current := range block {
-			for position, word := range current.getWords() {
+		first, count := getWords(start), min(totalCount-start, maxRunLength)
+		for index := range count {
+			for position, word := range getWords(start + index) {
 				columns[position][index] = word ^ first[position]
 			}
 		}
 		payload = append(payload[:0], byte(operation))
 		for position := range getWideWordCount(operation) {
-			payload = appendColumn(binary.AppendUvarint(payload, first[position]), columns[position][1:len(block)])
+			payload = appendColumn(binary.AppendUvarint(payload, first[position]), columns[position][1:count])
 		}
-		e.beginCountedBlock(operationWide, partition, len(block), len(payload))
+		e.beginCountedBlock(operationWide, partition, count, len(payload))
 		e.open = append(e.open, payload...)
 	}
 }

@@ -151,7 +151,7 @@ func (s *Store) encodeDeferred(subscriber *Subscriber) (images []image) {
 	prefetchStart(missing, s.prefetchContent)
 	applyWithLookahead(missing, s.prefetchContent, func(index *partitionIndex) {
 		if p := s.partitions.get(*index); p.getSize() <= maxCopiedSize {
-			subscriber.queue.Replace(p.getID(), s.collectEntries(p))
+			subscriber.queue.ReplaceContent(p.getID(), s.collectContent(p))
 		} else {
 			images = append(images, *s.getImage(*index))
 		}

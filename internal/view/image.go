@@ -50,7 +50,7 @@ func (i *image) listEntries(yield func(entry.Entry) bool) {
 func (s *Store) getImage(index partitionIndex) *image {
 	if p := s.partitions.get(index); !p.hasImage {
 		var encoder entry.Encoder
-		encoder.Replace(p.getID(), s.collectEntries(p))
+		encoder.ReplaceContent(p.getID(), s.collectContent(p))
 		s.images[index], p.hasImage = newImage(p.getID(), encoder.Finish()), true
 	}
 	return s.images[index]

@@ -47,6 +47,7 @@ type Store struct {
 	subscriberIndexes, crossedSubscribers []uint32
 	changedSubscribers                    []*Subscriber
 	prefetchTargets                       []prefetchTarget
+	content                               entry.Content
 	entryBuffers
 	chunks, sharedChunks []entry.Chunk
 	traversals           [shardCount]traversal
@@ -167,23 +168,25 @@ func (s *Store) GetRecords(hypervisor string) (records []entry.Record) {
 			continue
 		}
 		p := s.partitions.get(pending[0])
-		for _, current := range s.collectEntries(p) {
-			records = append(records, entry.Record{Partition: p.getID(), Entry: current})
+		for _, slot := range s.entries.GetSlots(p.entries) {
+			if slot.Key != 0 {
+				records = append(records, entry.Record{Partition: p.getID(), Entry: s.interners[getShard(p.getID())].Resolve(slot.Key, slot.Value)})
+			}
 		}
 		pending = s.appendChildren(pending, p)
 	}
 	return records
 }
 
-// collectEntries returns the entries of p, in s.puts.
-func (s *Store) collectEntries(p *partition) []entry.Entry {
-	s.puts = s.puts[:0]
+// collectContent returns the entries of p, in scratch space.
+func (s *Store) collectContent(p *partition) *entry.Content {
+	s.content.Reset()
 	for _, slot := range s.entries.GetSlots(p.entries) {
 		if slot.Key != 0 {
-			s.puts = append(s.puts, s.interners[getShard(p.getID())].Resolve(slot.Key, slot.Value))
+			s.content.Add(&s.interners[getShard(p.getID())], slot.Key, slot.Value)
 		}
 	}
-	return s.puts
+	return &s.content
 }
 
 // appendChildren appends the children of p to indexes, and prefetches them.

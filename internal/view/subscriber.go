@@ -266,7 +266,7 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 	}
 	var sequence uint64
 	// The content of a small partition is collected once, for the first subscriber that copies it.
-	var entries []entry.Entry
+	var content *entry.Content
 	for _, subscriberIndex := range subscriberIndexes {
 		switch {
 		case p.sharedSlot == 0:
@@ -287,11 +287,13 @@ func (s *Store) queuePartition(subscriberIndexes []uint32, index partitionIndex,
 		switch {
 		case subscriber.isDeferred(p) || isEntering && (p.getSize() > maxCopiedSize || subscriber.isFull()):
 			subscriber.deferCrossing(p, isEntering)
-		case isEntering && entries == nil:
-			entries = s.collectEntries(p)
+		case !isEntering:
+			subscriber.queue.Replace(p.getID(), nil)
+		case content == nil:
+			content = s.collectContent(p)
 			fallthrough
 		default:
-			subscriber.queue.Replace(p.getID(), entries)
+			subscriber.queue.ReplaceContent(p.getID(), content)
 		}
 		if isEntering {
 			s.enteredEntryCount += p.entries.Len()
