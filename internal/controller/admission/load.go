@@ -129,16 +129,12 @@ func (l *loadEstimator) sampleMeters(elapsed time.Duration) {
 
 // limitByMasterLag is called once per sample. While it returns true, it replaces adjustLimits.
 func (l *loadEstimator) limitByMasterLag(elapsed, lag time.Duration, others pressure, heavyTenantCount int) bool {
-	maxLag, wasActive := maxMasterLag, l.masters.isActive()
-	if l.contendedFor == 0 {
-		maxLag = maxIdleDelay
-	}
-	workRate := l.lightWork.rate + l.heavyWork.rate
-	l.masters.addSample(max(elapsed, sampleInterval), lag, maxLag, workRate, others.getMax() <= severePressure)
+	wasActive, workRate := l.masters.isActive(), l.lightWork.rate+l.heavyWork.rate
+	l.masters.addSample(max(elapsed, sampleInterval), lag, workRate, others.getMax() <= severePressure)
 	if !l.masters.isActive() {
 		return false
 	}
-	l.isShort, l.isAtMinRate, l.shortFor = lag > maxLag, false, l.masters.activeFor
+	l.isShort, l.isAtMinRate, l.shortFor = lag > maxMasterLag, false, l.masters.activeFor
 	lightRate := l.lightWork.lastRate
 	if !wasActive { // Much of it is about to become heavy.
 		lightRate = l.sampledLightWork.lastRate

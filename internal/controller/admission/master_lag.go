@@ -4,8 +4,9 @@ import "time"
 
 const (
 	// maxMasterLag starts the limit of lagLimiter, which steers the lag toward targetMasterLag within about drainDuration.
-	maxMasterLag    = 200 * time.Millisecond
-	targetMasterLag = maxMasterLag / 2
+	// On shared hosts, healthy masters lag by up to 60 ms.
+	maxMasterLag    = 250 * time.Millisecond
+	targetMasterLag = 150 * time.Millisecond
 	drainDuration   = time.Second
 	// The lag shows a change of the limit only several samples later, so one sample corrects lagGain of the error, within these factors.
 	lagGain                    = 0.3
@@ -35,11 +36,11 @@ func (l *lagLimiter) getAllowance() float64 {
 
 func (l *lagLimiter) isActive() bool { return l.activeFor > 0 }
 
-// addSample takes the masters' lag, the lag from which they are short, and the work per second in the last elapsed.
-func (l *lagLimiter) addSample(elapsed, lag, maxLag time.Duration, workRate float64, mayGrow bool) {
+// addSample takes the masters' lag, and the work per second in the last elapsed.
+func (l *lagLimiter) addSample(elapsed, lag time.Duration, workRate float64, mayGrow bool) {
 	// The lag grows by the part of the load that exceeds the capacity.
 	excess := (lag-l.previousLag).Seconds()/elapsed.Seconds() + (lag-targetMasterLag).Seconds()/drainDuration.Seconds()
-	if min(lag, l.previousLag) > maxLag {
+	if min(lag, l.previousLag) > maxMasterLag {
 		if !l.isActive() {
 			l.workLimit = workRate
 		}

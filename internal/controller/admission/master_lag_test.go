@@ -79,7 +79,7 @@ func TestBurstThatOverloadsTheMastersDelaysTheTenantsWithTheMostWork(t *testing.
 		assert.Less(t, c.longestMasterLag, maxLag, perTransaction)
 		assert.Less(t, c.maxLatency[rareTenants], 10*time.Millisecond, perTransaction)
 		assert.Less(t, c.getLatency(busyTenants, 90), 10*time.Millisecond, perTransaction)
-		assert.Less(t, c.maxLatency[afterBurst], 200*time.Millisecond, perTransaction)
+		assert.Less(t, c.maxLatency[afterBurst], 10*time.Millisecond, perTransaction)
 	}
 }
 

@@ -32,7 +32,7 @@ func TestLeaderWithoutAgentsDelaysAHeavyTenantOnlyIfMostMastersLag(t *testing.T)
 				for _, slow := range masters[:slowCount] {
 					slow.cpu.setSlowdown(4)
 				}
-				time.Sleep(1500 * time.Millisecond)
+				time.Sleep(3 * time.Second) // The slow masters are then about 1 s behind.
 				duration := w.measureHeavyTenant()
 				t.Log(duration)
 				assert.Equal(t, slowCount > 1, duration > 700*time.Millisecond, "the tenant needed %v", duration)
