@@ -26,19 +26,48 @@ Neutron's callbacks miss writes: the `routerports` row is committed without one,
 
 | Question | Decision |
 |---|---|
-| The IPv6 rules that Neutron adds to a new group | Kept in Neutron and not written. A rule only admits, so omitting one widens nothing. Removing them would leave every old group without IPv6 egress once IPv6 exists. A rule that a caller asks for is rejected. |
-| The hypervisors of an external gateway | Those that report the bridge mapping, by rendezvous hashing, so the choice needs no state and `diff` can check it. A least-loaded scheduler would need a table of assignments and a rebalancing step. An unconnected agent keeps its rows, because liveness must not change the intent. |
+| The hypervisors of an external gateway | Those that report the bridge mapping, by a hash, so the choice needs no state and `diff` can check it. A least-loaded scheduler would need a table of assignments and a rebalancing step. An unconnected agent keeps its rows, because liveness must not change the intent. |
 | Address groups | Meant to be hidden, but Neutron 21 then fails every rule creation with a `KeyError`. They are visible, and a rule that uses one is rejected. |
-| A request without a majority | Saved and queued, because refusing all would also block Nova's deletions and the cleanup of Neutron's own multi-step calls. Changes of rules and memberships get 503, because they have no status, and a success would suggest that access has been cut. |
+| A request without a majority | Saved and queued, because refusing all would also block Nova's deletions and the cleanup of Neutron's own multi-step calls. Changes of rules, memberships and pairs get 503, because they have no status, and a success would suggest that access has been cut. |
 | A hypervisor's tunnel IP | The source address of the agent's connection is wrong wherever management and tunnels have separate networks. The agent reports `--tunnel-ip`, and the driver registers it, so an agent still cannot write intent. |
 
 The translation repeats Holdfast's rules for values, because a dry run in the request would need a majority. It first missed two: a host route for 0.0.0.0/0 beside a gateway, and a zero MAC in a pair. `test_random_records.py` now sends every record that the translation accepts to Holdfast. [Tempest's results](neutron-tempest.md) show which rejections its tests meet.
+
+### Every writable attribute
+
+A second pass compared each writable attribute of the visible extensions with the translation, and each of Holdfast's conflicts with the validation.
+
+| Finding | Now |
+|---|---|
+| `qos_policy_id` on the port of a router or floating IP was ignored | Rejected |
+| `admin_state_up` of an external network, or of a floating IP's own port, did not stop the floating IP | It is written without its port |
+| The IPv6 protocol `hopopt` has the number 0, and so admitted everything | Rejected |
+| A service plugin that was named by its class, or unknown, passed the list of refused ones; `qos` without its extension driver discarded policies | A list of accepted plugins; the start fails |
+| Only Holdfast rejected: a floating IP on a router's port, or on a next hop of its network; two on one fixed IP; routes within 169.254.0.0/16 or through the router's own address; subnets that contain 127.0.0.0/8 | Rejected before the commit |
+
+### Concurrent requests
+
+Two requests could each pass on their own snapshot, and together attach two routers to one network. Holdfast then rejected one for ever, which is drift.
+
+| Option | Why not, or why |
+|---|---|
+| Raise Neutron's `revision_number` of what was validated | Callers see it: a response would be outdated at once, and `If-Match` would fail. Not built. |
+| Validate with `SELECT ... FOR UPDATE` | Every statement of the reader would need a second form, and would lock gaps. Not built. |
+| **Compare and raise a version in one of 4,096 rows, chosen by a hash of the ID** | Chosen. The loser gets Neutron's own retry. An ordinary port takes no lock unless it has a floating IP, and an external network is locked by address, so its floating IPs do not serialize. |
+
+`tests/stress` sends random requests from five clients about some 50 resources. Each round has one fault: a killed or paused leader, a lost majority, killed or paused workers, or delayed and lost writes. It then requires no rejected write, no drift and the right statuses. STRESS_RESULT The responses with status 500 came from Neutron itself: a bulk creation in a SLAAC subnet, and bindings that raced with other changes of their port.
 
 ## Status
 
 Neutron sets a port `DOWN` at each change of its binding, including `migrating_to`, and sends Nova's event at the next change to `ACTIVE`. Letting the status follow `target_state` during a migration gives exactly one event, and needs no state besides the status.
 
 The first version read each queued port with `include_status`. With ports on hosts without an agent it updated about 10 statuses a second while almost idle, so each such read took about 100 ms. The worker now keeps the watch's last report for each port, and reads only the resource, and only if the status would change.
+
+Statuses then went through Neutron's `update_port_status`, at 13.5 a second. It loads the port and its network through the ORM, and its callbacks load the port again for agents that do not exist here. The driver now writes 500 statuses in one transaction, on the condition that each `revision_number` is unchanged, and checks their reports with one `BatchGet`, a method that was added for this. Dividing the queue among processes was the other option, and would have needed 140 cores for the same rate. The two changes were measured only together; with one `Get` each, the rate could not exceed the 700 a second of the earlier queue.
+
+Bypassing the ORM also bypasses Neutron's notifier, which kept its events in memory and gave up after 1 s. They are now a third queue, written in the status's transaction.
+
+Locking the binding during a status write had left one race, which a test with a held lock reproduced: a request that changes the host reads `DOWN`, waits for the write of `ACTIVE`, and then does not write `DOWN`, because the ORM sees no change. The port stayed `ACTIVE` on a host that lacked it, and Nova never got that host's event. Such a request now ends with an explicit `UPDATE`.
 
 `history_id` looked like a way to notice a restore, but it changes at every election: the driver ran a full comparison after each failover, which also hid any lost change from the fault test. It now compares the fence's version with the last one recorded in SQL, and the test asserts that no comparison ran.
 
