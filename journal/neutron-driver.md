@@ -9,7 +9,7 @@ Neutron commits to SQL in many processes, and a driver must bring a second store
 | Option | Why not, or why |
 |---|---|
 | Write in `postcommit`, with Neutron's `revision_number` in a label | It adds a Holdfast round trip to each request, fails or hangs without a majority, loses the write of a killed worker until a repair, and cannot refuse a late creation. Not built. |
-| Poll the whole database | A pass takes 51 to 57 s at 500,000 resources. It remains as the hourly comparison. |
+| Poll the whole database | A pass takes a minute or more at 500,000 resources. It remains as the hourly comparison. |
 | **Queue the key in the request's transaction; a worker writes the current state** | Chosen. Nothing is lost or ordered wrongly, requests never call Holdfast, and one transaction carries up to 500 resources. It costs a poll every 50 ms. |
 
 A lease alone does not make the single worker safe: one that has lost it, or a write that timed out, can still arrive. So each transaction also puts one empty security group, the fence, with the version that was read before the SQL snapshot. The fence is put even if a round finds no difference. Without that, both races above succeed, because the resource's own version has not changed; `test_delayed_writes_are_refused` replays them.
@@ -55,7 +55,7 @@ Two requests could each pass on their own snapshot, and together attach two rout
 | Validate with `SELECT ... FOR UPDATE` | Every statement of the reader would need a second form, and would lock gaps. Not built. |
 | **Compare and raise a version in one of 4,096 rows, chosen by a hash of the ID** | Chosen. The loser gets Neutron's own retry. An ordinary port takes no lock unless it has a floating IP, and an external network is locked by address, so its floating IPs do not serialize. |
 
-`tests/stress` sends random requests from five clients about some 50 resources. Each round has one fault: a killed or paused leader, a lost majority, killed or paused workers, or delayed and lost writes. It then requires no rejected write, no drift and the right statuses. STRESS_RESULT The responses with status 500 came from Neutron itself: a bulk creation in a SLAAC subnet, and bindings that raced with other changes of their port.
+`tests/stress` sends random requests from five clients about some 50 resources. Each round has one fault: a killed or paused leader, a lost majority, killed or paused workers, or delayed and lost writes. It then requires no rejected write, no drift and the right statuses. Two seeds passed, with 18 rounds and about 1,150 operations in all, which is what 2 cores allowed. The few responses with status 500 had Neutron's own exceptions: a `TypeError` for a SLAAC address in a port creation, and conflicts of binding rows.
 
 ## Status
 
@@ -63,7 +63,7 @@ Neutron sets a port `DOWN` at each change of its binding, including `migrating_t
 
 The first version read each queued port with `include_status`. With ports on hosts without an agent it updated about 10 statuses a second while almost idle, so each such read took about 100 ms. The worker now keeps the watch's last report for each port, and reads only the resource, and only if the status would change.
 
-Statuses then went through Neutron's `update_port_status`, at 13.5 a second. It loads the port and its network through the ORM, and its callbacks load the port again for agents that do not exist here. The driver now writes 500 statuses in one transaction, on the condition that each `revision_number` is unchanged, and checks their reports with one `BatchGet`, a method that was added for this. Dividing the queue among processes was the other option, and would have needed 140 cores for the same rate. The two changes were measured only together; with one `Get` each, the rate could not exceed the 700 a second of the earlier queue.
+Statuses then went through Neutron's `update_port_status`, at 13.5 a second. It loads the port and its network through the ORM, and its callbacks load the port again for agents that do not exist here. The driver now writes 500 statuses in one transaction, on the condition that each `revision_number` is unchanged, and checks their reports with one `BatchGet`, a method that was added for this. Dividing the queue among processes was the other option, and would have needed over 100 cores for the same rate. The two changes were measured only together; with one `Get` each, the rate could not exceed the 700 a second of the earlier queue.
 
 Bypassing the ORM also bypasses Neutron's notifier, which kept its events in memory and gave up after 1 s. They are now a third queue, written in the status's transaction.
 
@@ -94,9 +94,52 @@ A full comparison of 60,000 networks, 220,000 ports, 40,000 groups, 160,000 rule
 | The same with two pages at once | 50 | Not worth the threads. The commit "neutron: compare one page at a time" removes them. |
 | The command, with its start | 57, 57, 51 | Two thirds of the SQL time is PyMySQL's decoding. |
 
+### With gateways, metadata and batched statuses
+
+These again shared 2 cores, at a load average of 35 to 70. Creating ports, medians in ms. The two servers now take turns with each request, so that the machine's load affects both alike; that removed the rounds of -3 and 11%.
+
+| Request | Server | 1 | 2 | 3 | 4 | 5 | All |
+|---|---|---|---|---|---|---|---|
+| One port, 30 in a round | Driver | 267 | 263 | 290 | 295 | 275 | 278 |
+| | None | 258 | 250 | 275 | 278 | 263 | 264 |
+| 20 ports, 3 in a round | Driver | 4,006 | 3,701 | 3,816 | 3,750 | 4,343 | 3,816 |
+| | None | 3,788 | 3,649 | 3,659 | 3,773 | 4,272 | 3,773 |
+
+Seconds until Nova has the events of the ports of one network and one group, on two in-memory switches. The old driver ran once, with fewer ports, because 20,000 would have taken it 25 minutes.
+
+| Driver | Ports | Phase | 50% | 90% | All | Per second |
+|---|---|---|---|---|---|---|
+| `update_port_status` | 400 | From the queue to Holdfast to Nova | 17.4 | 31.2 | 35.6 | 11 |
+| | | Statuses alone | 15.2 | 26.8 | 29.6 | 13.5 |
+| Batches, beside a run of Tempest | 20,000 | From the queue to Holdfast to Nova | 24.8 | 35.3 | 37.1 | 540 |
+| | | Statuses alone | 6.9 | 9.9 | 10.6 | 1,900 |
+| Batches | 20,000 | From the queue to Holdfast to Nova | 12.3 | 18.7 | 19.9 | 1,000 |
+| | | Statuses alone | 4.5 | 7.7 | 8.6 | 2,300 |
+| | | Disabling the network | 11.7 | 17.9 | 19.2 | 1,000 |
+
+There is no tail. Neutron itself creates about 5 ports a second in each API worker, so the driver keeps up with some 200 of them.
+
+The full comparison's data now also have a gateway and a floating IP for each of the 20,000 routers, on 4,000 eligible hosts: 520,000 resources. That exposed two costs.
+
+| Change | Before | After |
+|---|---|---|
+| MariaDB looked up a floating IP's allocation by the fixed IP, which a third of the projects had. It now goes by the port. | 30 s for 5,000, on contended cores; the first `repair` took 170 s | 0.4 s for 5,000 |
+| Rendezvous hashing scored every host for every router. Multi-probe consistent hashing keeps the order of the other hosts as well. | 2,100 µs for a router, or 42 s | 91 µs |
+| Not loading the 100,000 ports of routers and floating IPs; a cache of parsed prefixes (measured together) | `diff` 113 s | 90 s |
+
+Where the time of that last run went, without the command's start:
+
+| Phase | Seconds | Of which in the command's process |
+|---|---|---|
+| Reading Neutron's database, of which ports are 30 s | 60 | 36 |
+| Holdfast's `List` | 12 | 2.5 |
+| Translation and comparison, of which networks are 8 s | 14 | 13 |
+
+The benchmark then measured 82, 100 and 88 s, and 51.5 s for the reads alone, with Tempest on the same cores. Two pages at once had not helped on 2 cores, and the largest part is still PyMySQL's decoding.
+
 ## Limits
 
-- The queue is written at roughly 700 resources a second (10,000 in 18.7 s, including 5 s of comparison), because each needs a `Get`. A first load of 500,000 would take about 12 minutes. A `List` by several IDs would remove that.
-- One process updates all statuses, through Neutron's `update_port_status`. Its rate was not measured; the time to the plugged event suggests 10 to 20 a second. A region that boots more VMs than that needs the status queue divided among processes.
-- A batch with n rejected resources takes n + 1 transactions.
+- Each queue is first in, first out. A request that changes 20,000 ports, such as disabling their network, delays the next VM's event by up to 20 s.
+- A batch with n newly rejected resources takes n + 1 transactions, or up to 2n if the cause is a quota. A batch retries at most 25 that were rejected before.
+- A watch that reconnects starts again with every port, which was not timed at 220,000.
 - Nova, PostgreSQL, Galera and releases after Neutron 21 were not run.
