@@ -19,7 +19,7 @@ const (
 	maxRoundSize   = 32
 	maxWriterCount = 4
 	// Writers compete with the apply loop for the lock, so each one beyond minWriterCount needs backlogPerWriter queued connections.
-	minWriterCount   = 2
+	minWriterCount   = 3
 	backlogPerWriter = 512
 	// maxScanStep is the number of connections that one round scans.
 	maxScanStep = 256
