@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
@@ -17,8 +16,6 @@ const (
 	detectorFeatureVersion = 2
 	// detectionCheckInterval is how often those two conditions are checked.
 	detectionCheckInterval = 250 * time.Millisecond
-	// maxVerdictDelay is about twice an election and its first commit on a fast network.
-	maxVerdictDelay = 8 * time.Millisecond
 )
 
 // followSuspects passes the failure detector's verdicts to the agents, until ctx ends.
@@ -31,23 +28,10 @@ func (c *controller) followSuspects(ctx context.Context) {
 			isStalled := suspect.Cause == health.CauseSilent && !suspect.IsDisconnected || suspect.Cause == health.CauseStarved
 			exported = append(exported, &protocol.Suspect{Name: suspect.Name, IsRecovering: suspect.IsRecovering, IsStalled: isStalled})
 		}
-		if slices.ContainsFunc(suspects, func(suspect health.Suspect) bool { return suspect.IsDisconnected }) {
-			c.waitForElection(ctx)
-		}
 		c.sessionServer.SetSuspects(exported, c.canDetectFailures())
 		if !wait.SleepUntilSignal(ctx, detectionCheckInterval, changed) {
 			return
 		}
-	}
-}
-
-// waitForElection returns once a leader has committed, or after maxVerdictDelay. No agent can move before, and
-// the verdicts and Hellos of hundreds would take the cores that the election needs. See journal/tail-latency.md.
-func (c *controller) waitForElection(ctx context.Context) {
-	if c.node.GetLeadership().Leader == "" {
-		ctx, cancel := context.WithTimeout(ctx, maxVerdictDelay)
-		defer cancel()
-		_, _ = c.node.WaitForRead(ctx) // The verdict is due after any outcome.
 	}
 }
 
