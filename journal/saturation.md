@@ -20,7 +20,7 @@ Three voters without weight, four masters and 240 agents. One run of each; "befo
 | 4 times slower for 6 s, and a master is cut off | Before | 102 | 36 | 0 | 7.4 s and rising | Not recovered after 8 s |
 | | After | 61 to 80, for 61 lost | 0 | 0 | 4.5 s | Drained 6 s later |
 | One master is 4 times slower | Before | All 61, after 3 s | 0 | 0 | 1.25 s | |
-| | After | 41 to 46, within 2 s | 0 | 0 | About 0.3 s | It has all again 9 to 11 s after its recovery |
+| | After | 41 to 56, within 3 s | 0 | 0 | About 0.3 s | It has all again 9 to 12 s after its recovery |
 
 ## Options
 
@@ -42,6 +42,9 @@ The progress reports of the backups carry each master's lag to every controller.
 
 - *A master that publishes nothing for 2 s is stuck.* Once waiting batches merged, that held for all masters together, and the collapse was back: 454 moves. A master is now stuck only while most others are not saturated.
 - *The lag's slope over 250 ms shows whether it drains.* It falls in steps, one for each batch, so the master that drained last shed a quarter of its agents. The lag is now compared with a slowly falling maximum.
+- *Any lag of 100 ms above three times the median is a slow host.* At a region's size each master's limiter dipped for about a second now and then, and each dip moved hundreds of agents. Five masters shed nearly all of theirs during the cold start. A lag of the sender alone must now last 1.5 s, and arrivals excuse any lag.
+- *Then every lag may wait 1.5 s.* A starved apply loop passed the agents' own limit of 2 s before it had shed enough, and lost all of them.
+- *Doubling the time to regain a share is enough.* At ten times Nalora a host with 3 to 4 stolen cores got agents back four times in 50 s. It is now four times as long.
 - *A shed agent may go to any controller with room.* Some went to the voters, and left them again.
 
 ## Verdicts at a sudden load
@@ -71,6 +74,35 @@ I looked for rules to delete, and found none. A backup sends only when the maste
 | `stale` | A backup's budget ends after 400 ms if several masters are late, and a verdict needs three voters |
 | Frequent heartbeats | Agents of protocol 3, and clusters of fewer than three voters |
 
-## Question for separate machines
+## At full size
 
-On sixteen shared machines, is the median fleet machine's p99 within three times the floor's, and does a master whose host takes half of its cores now keep the 5 s without a false failover? One machine has no steal per controller, and no link that drops packets.
+Single runs on one 32-core machine, in ms. Steal is in cores. The first five rows precede the changes to the server's lock.
+
+| Run | Steady p50 / p99 | Fault p99; worst | False failovers | Steal |
+|---|---|---|---|---|
+| `pause-follower` | 6.9 / 22.3 | 21.5; 36 | 0 | 0.5 |
+| `site-loss --outage 2s` | 7.9 / 17.8 | 50.5; 213 | 0 | 1.0 |
+| The same with `--rate 100` | 2.9 / 8.1 | 12.5; 29 | 0 | 0.04 |
+| `stalls`; no agent moved | 6.5 / 30.8 | | 0 | 0.4 |
+| `starved-master` | 4.7 / 11.7 | 17.3; 30 | 0 | 0.05 |
+| `site-loss --outage 2s` | 5.4 / 12.7 | 29.8; 174 | 0 | 0.2 |
+| `steady`, with backups; without | 6.0 / 14.3; 4.8 / 10.8 | | 0 | 0.4; 0.06 |
+| `--fairness --agent-fraction 0.2`, with backups; without | 3.9 / 402; 3.9 / 399 | | 0 | 0.03 |
+| `--profile region --scale 0.05 --scenario zone-loss` | 6.9 / 12.9 | 16.1; 35 | 0 | 0.3 |
+| The site loss at 13,000 packets/s | 255 / 949 | 9,379; 10,200 | 0 | 3.0 |
+
+- **A follower's pause adds nothing to the steady p99,** which is what misses the 15.
+- **The quiet pair does not rank backups,** because its steal differs sixfold. It does not show that they cost nothing.
+- **The zone's switches were current 618 after its return,** with no late change. That second is the only disturbance: each later one has a p99 of at most 25, through the leader's crash and all returns. The earlier 173 late changes were on five loaded cores, so the two runs do not compare.
+- **The packet-limited run had three late changes, from two of my rules.** An agent waited 10 s instead of 3 for a silent master that had been saturated, and three agents missed the verdict. And no agent dialed while most masters were saturated, so the site got none back for the remaining 64 s. A silence now counts as a backlog only if a standby answers without a verdict, and an agent always dials a controller that it prefers. Both have tests in the agents' model. I inferred the causes from the figures and the code, not from the agents' logs.
+
+## Sixteen machines
+
+The question was whether the median fleet machine's p99 is within three times the floor's, without a false failover. One machine has no steal per controller, and no link that drops packets. One run each on the same machines, with two crashes of the leader in 55 s:
+
+| Backups | Median fleet: steady p99; its floor | Fault p99; its floor | Most stolen cores of a controller | Its limiter's slowdown |
+|---|---|---|---|---|
+| On | 31.4; 11.0 | 52; 10.8 | 1.2 | 14 |
+| Off | 109; 22.8 | 71; 31.4 | 1.2 | 9 |
+
+The steady ratio is 2.9 with backups and 4.8 without, and that of the fault window 4.8 and 2.3. The floors differ twofold, so one pair ranks nothing. No master shed an agent. A controller used 2.6 to 3.2 of its 8 cores. The overall p99 of 178 was one fleet with 2.8 stolen cores: all of the slowest 1% waited there, in `receive`. The report has no phases for the median fleet, so the cause of its fault p99 is not known.
