@@ -1,5 +1,46 @@
 # Ten times Nalora
 
+This continues [scaling.md](scaling.md). Times are in ms, and latencies p50 / p99 at the median fleet machine.
+
 ## Question for separate machines
 
 `b605e35` missed every target at 40,000 agents and 20,000 changes/s. Does the present code meet them, where does the time go, and how few controllers serve it? One machine cannot run 45 replicas of 5 GiB that each execute every change.
+
+## Method
+
+Controllers and the driver have 8 vCPUs, and fleets 6, with 625 agents each. Five voters have weight 0. The network is the tunnel of [separate-machines.md](separate-machines.md), at an MTU of 1,500. A **slice** has the whole intent and change rate, 10 masters and `--agent-fraction 0.25`, for a third of the cost.
+
+The load lasts 90 s. From second 21 to 36 the leader, another voter and 40% of the masters reach only each other. At about second 67 one master gets SIGKILL, and starts 1 s later. Each column is one run, and the hosts differ more than the builds.
+
+## Two slices
+
+| | `c9f21d4` | `4dcf2e4` |
+|---|---|---|
+| Masters whose host took over 2.5 of their 8 vCPUs before the cut | 1 | 3 |
+| Steady; the floor | 51 / 240; 5.8 / 14 | 59 / 907; 6.1 / 18 |
+| Overall, in the 5 s after the cut | 1,386 / 11,471 | 815 / 5,430 |
+| Worst change; late changes | 25,963; 767 | 6,328; 75 |
+| False failovers | 5,346 | 8,420, of which 6,188 were shed |
+| Changes/s of a member that catches up | 45,000 to 60,000 | 90,000 to 100,000 on quiet hosts, 25,000 to 60,000 on others |
+| From the return until those members are current | 9,000 to 11,300 | 5,000 to 16,400 |
+| From the start after SIGKILL until it is current | 17,000 | 5,000 |
+| From the start after a power cut until the state is restored, five voters without load | 4,600, 6,100, 6,300, 7,400, 9,400 | 3,700, 3,800, 4,600, 4,700, 8,600 |
+
+In the first, the survivors had three idle cores while single agents waited for 10 to 25 s, behind the session server's lock and the window of bulk transfers. [region.md](region.md) and [saturation.md](saturation.md) have those fixes.
+
+## Changes to the replica
+
+| Evidence | Change | Its own gain |
+|---|---|---|
+| A master stayed 60 to 130 ms behind with idle cores. An entry waited for up to four earlier batches, each with its own wake-ups and its own wait for the session server's lock. | The applier merges the waiting batches, and executes the next during a publication. | In virtual time an entry waits for one earlier batch. On a cluster it was measured only together with the next row, in the rate of a catch-up. |
+| A returning member's commit index rose no faster than its applied index. | A slice of a catch-up grows while it takes at most 8 ms longer than the quickest. | See above |
+| The log and the checkpoint's checksum took 1 to 3 s on few cores before the restore began. | The restore starts from the latest files at once, and is used if the log confirms them. Tenants' usage is summed beside the views. | On 4 cores, alternately: 8.0, 7.9, 7.9 s before; 7.0, 6.6, 5.7 s after |
+| The driver took masters for unreachable while their lock was busy. | `GetLocalStatus` takes no lock. | Not measured |
+| The buffer of the next increment was 6% of all allocation. | It starts at the last one's size. | Not measured |
+
+| Tried | Result |
+|---|---|
+| The executing goroutine prepares the groups that the other has not begun ("statemachine: let the executing goroutine prepare what no other has begun"). Traces of four starved masters showed it waiting for the other stages for 14 to 22% of the time. | Removed. Beside a busy process on each of 4 cores, batches of 100 took 40 to 45 µs per change against 38 to 44. That is no host's steal time, which one machine cannot imitate. |
+| Wrong guess: checkpoints cause the steady tail. | They last 1.1 to 2.6 s in every 35, and rarely coincided with a lag. Collections do: see below. |
+
+Backups' progress reports needed no change. Their interval grows with the cluster, to 9 ms at 45 controllers, so each sends and receives at most 5,000 a second.
