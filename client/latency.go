@@ -8,8 +8,9 @@ import (
 const (
 	// The send interval of a busy stream is this fraction of the mean latency, so
 	// that messages grow as the cluster or the client slows down.
-	sendsPerLatency     = 4
-	maximumSendInterval = 5 * time.Millisecond
+	sendsPerLatency = 4
+	// A busy leader reads only about 1,500 messages a second from all streams. See journal/ten-times-nalora.md.
+	maximumSendInterval = 12 * time.Millisecond
 	// maximumLatencySample limits the effect of a fault on the mean.
 	maximumLatencySample = maximumHedgeDelay / 4
 )

@@ -63,3 +63,32 @@ func TestStreamWithoutALeaderSharesMessagesUntilItIsServed(t *testing.T) {
 		require.Equal(t, 100, countMessages(100*time.Millisecond, true))
 	})
 }
+
+// A busy leader reads about 150 messages a second from each of ten streams, whatever their size.
+func TestStreamKeepsItsRateWhenTheControllerReadsFewMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callInterval, readInterval = 500 * time.Microsecond, 7 * time.Millisecond
+		time.Sleep(time.Until(processStart) + time.Second)
+		stream := &applyStream{latency: &latencyEstimator{}, sendSignal: make(chan struct{}, 1), sent: map[uint64]*attempt{}}
+		var unreadEnds []uint64
+		var enqueueTimes []time.Duration
+		answeredID := uint64(0)
+		for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += callInterval {
+			time.Sleep(callInterval)
+			require.True(t, stream.enqueue(&attempt{call: &call{}}))
+			enqueueTimes = append(enqueueTimes, getMonotonicTime())
+			if delay, _ := stream.encodeDueMessage(); delay == 0 {
+				unreadEnds = append(unreadEnds, stream.lastCallID)
+			}
+			if elapsed%readInterval != 0 || len(unreadEnds) == 0 {
+				continue
+			}
+			for ; answeredID < unreadEnds[0]; answeredID++ {
+				stream.takeSentAttempt(answeredID+1, true)
+				stream.latency.addSample(enqueueTimes[answeredID], getMonotonicTime())
+			}
+			unreadEnds = unreadEnds[1:]
+		}
+		require.Less(t, len(stream.sent), busyCallCount)
+	})
+}

@@ -31,7 +31,9 @@ const (
 	// A message costs both ends about 60 µs, so a stream is busy above busyCallRate calls per second, beyond
 	// a burst. It is also busy while busyCallCount results are outstanding. See journal/api-batching.md.
 	busyCallRate  = 4000
-	busyCallCount = 256
+	busyCallCount = 128
+	// backlogHoldDown is how long it stays busy after that. Single calls would refill the controller's queue of messages at once.
+	backlogHoldDown = 10 * time.Second
 	// maxCallRateDebt is how long a stream stays busy after its rate has fallen.
 	maxCallRateDebt = 2 * callBurstDuration
 	// callBurstDuration is the burst, as the time that its calls take at busyCallRate.
@@ -69,6 +71,7 @@ type applyStream struct {
 	// Only Read uses the remaining fields.
 	lastCallID                 uint64
 	lastSendTime, nextSendTime time.Duration
+	backlogEndTime             time.Duration
 	// callsPaidAt is when the calls that were sent would have been sent at busyCallRate.
 	callsPaidAt     time.Duration
 	sendTimer       *time.Timer
@@ -181,6 +184,9 @@ func (s *applyStream) encodeDueMessage() (delay time.Duration, isClosed bool) {
 		return 0, s.isClosed
 	}
 	now := getMonotonicTime()
+	if len(s.sent) >= busyCallCount {
+		s.backlogEndTime = now + backlogHoldDown
+	}
 	if now < s.nextSendTime && s.isBusy(now) {
 		return s.nextSendTime - now, false
 	}
@@ -212,7 +218,7 @@ func (s *applyStream) encodeDueMessage() (delay time.Duration, isClosed bool) {
 
 // isBusy requires mutex. It is false without an outstanding result, so a sequential caller never waits.
 func (s *applyStream) isBusy(now time.Duration) bool {
-	return len(s.sent) >= busyCallCount || len(s.sent) > 0 && s.callsPaidAt-now > callBurstDuration
+	return len(s.sent) > 0 && (now < s.backlogEndTime || s.callsPaidAt-now > callBurstDuration)
 }
 
 // appendCall appends an element of ApplyStreamRequest.calls whose request is already encoded.
