@@ -55,7 +55,7 @@ Two requests could each pass on their own snapshot, and together attach two rout
 | Validate with `SELECT ... FOR UPDATE` | Every statement of the reader would need a second form, and would lock gaps. Not built. |
 | **Compare and raise a version in one of 4,096 rows, chosen by a hash of the ID** | Chosen. The loser gets Neutron's own retry. An ordinary port takes no lock unless it has a floating IP, and an external network is locked by address, so its floating IPs do not serialize. |
 
-`tests/stress` sends random requests from five clients about some 50 resources. Each round has one fault: a killed or paused leader, a lost majority, killed or paused workers, or delayed and lost writes. It then requires no rejected write, no drift and the right statuses. Two seeds passed, with 18 rounds and about 1,150 operations in all, which is what 2 cores allowed. The few responses with status 500 had Neutron's own exceptions: a `TypeError` for a SLAAC address in a port creation, and conflicts of binding rows.
+`tests/stress` sends random requests from five clients about some 50 resources. Each round has one fault: a killed or paused leader, a lost majority, killed or paused workers, or delayed and lost writes. It then requires no rejected write, no drift and the right statuses. Three seeds passed, with 27 rounds and about 1,750 operations in all, which is what 2 cores allowed. The few responses with status 500 had Neutron's own exceptions: a `TypeError` for a SLAAC address in a port creation, and constraint violations of binding and router rows in concurrent requests.
 
 ## Status
 
