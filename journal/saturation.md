@@ -45,6 +45,7 @@ The progress reports of the backups carry each master's lag to every controller.
 - *Any lag of 100 ms above three times the median is a slow host.* At a region's size each master's limiter dipped for about a second now and then, and each dip moved hundreds of agents. Five masters shed nearly all of theirs during the cold start. A lag of the sender alone must now last 1.5 s, and arrivals excuse any lag.
 - *Then every lag may wait 1.5 s.* A starved apply loop passed the agents' own limit of 2 s before it had shed enough, and lost all of them.
 - *Doubling the time to regain a share is enough.* At ten times Nalora a host with 3 to 4 stolen cores got agents back four times in 50 s. It is now four times as long.
+- *A return needs the same spare capacity as a transfer.* On links that limit packets every master is congested, so in one simulation a returned one stayed at 52 of its 70 agents for over 5 s. It now takes them while it lags no more than the median master. That simulation is no test, because in another run the earlier rule also reached 63.
 - *A shed agent may go to any controller with room.* Some went to the voters, and left them again.
 
 ## Verdicts at a sudden load
@@ -59,7 +60,7 @@ The site loss at 13,000 packets/s had [1,493 false failovers](packet-budget.md#a
 | Both kinds of evidence, for a second | 1 to 16 |
 | Also: an agent stays with a congested master that delivers, and a congested controller admits no transfer | 1 to 3 |
 
-The rest follow a link that drops all probes and all reports for 60 ms, which no observer can tell from a stall.
+The rest follow a link that drops all probes and all reports for 60 ms, which no observer can tell from a stall. That recurs whenever a limiter at its peak rate meets a full link: in one simulation, a master that had just taken its agents back lost 34 of 70 that way.
 
 At ten times Nalora the logs showed two more faults. With three of five voters left, each stall of one ended the others' majority, so the lost site "recovered" three times and was then called `flapping`. And 1,067 agents left on a false verdict, probably that on a master which stalled for 240 ms. A voter now keeps a silence that it has already observed, and the stay grows with the cluster. That has unit tests, and has not been measured at that size.
 

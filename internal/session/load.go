@@ -33,7 +33,7 @@ type loadState struct {
 	state                                  atomic.Pointer[saturation.State]
 	lastScan                               atomic.Pointer[scanSample]
 	publicationCount                       atomic.Uint64
-	hasSpareCapacity                       atomic.Bool
+	hasSpareCapacity, admitsReturns        atomic.Bool
 	transferLimiter, failedTransferLimiter *rate.Limiter
 }
 
@@ -133,7 +133,9 @@ func (srv *Server) sampleLoad(ctx context.Context) {
 		state := tracker.Update(now, sample)
 		s.state.Store(state)
 		isInTime := !state.IsSaturated && sample.LocalLag <= saturation.MaxLag
-		s.hasSpareCapacity.Store(isInTime && !srv.isLinkOverloaded.Load() && srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount)
+		hasShortQueue := srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount
+		s.hasSpareCapacity.Store(isInTime && hasShortQueue && !srv.isLinkOverloaded.Load())
+		s.admitsReturns.Store(hasShortQueue && (isInTime || state.IsAheadOfMedian()))
 		if state.IsSaturated && srv.config.ReportSaturation != nil {
 			srv.config.ReportSaturation()
 		}

@@ -92,7 +92,7 @@ func (c *connection) answerProbe(probe *protocol.Probe) error {
 	status.Nonce = probe.Nonce
 	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(srv.getHistoryID(probe.SwitchVersion))
 	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.IsFull && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(srv.config.Name) &&
-		srv.holdDown.getStableDuration(time.Now()) >= srv.config.Tuning.HoldDown && srv.hasSpareCapacity() && srv.returnLimiter.Allow()
+		srv.holdDown.getStableDuration(time.Now()) >= srv.config.Tuning.HoldDown && srv.load.admitsReturns.Load() && srv.returnLimiter.Allow()
 	status.AcceptsTransfer = probe.RequestsTransfer && srv.admitTransfer(probe, status)
 	_, err := c.tls.Write(srv.encodeStandbyStatus(status))
 	c.standby.mutex.Unlock()

@@ -79,6 +79,9 @@ type State struct {
 // Keeps reports whether the agent whose uniform hash is agentHash is within the share.
 func (s *State) Keeps(agentHash uint64) bool { return int(agentHash%FullShare) < s.Share }
 
+// IsAheadOfMedian reports whether the controller lags no more than the median master, and less than the slowest. An agent that returns to it then evens the load out.
+func (s *State) IsAheadOfMedian() bool { return s.Lag <= s.MedianLag && s.Lag < s.MaxLag }
+
 // Tracker is one controller's history. The zero value has the full share.
 type Tracker struct {
 	// isCatchingUp means that the present lag has begun with an outage.

@@ -139,3 +139,13 @@ func TestTransientOrCommonLagLowersNoShare(t *testing.T) {
 		require.Zero(t, m.reductionCount, name)
 	}
 }
+
+func TestSaturatedMasterIsAheadOnlyOfSlowerOnes(t *testing.T) {
+	for expected, other := range map[bool]Load{true: saturated, false: current} {
+		m := newModel(FullShare, other, other)
+		m.lag = saturated.Lag / 4
+		m.runFor(time.Second)
+		require.True(t, m.state.IsSaturated)
+		require.Equal(t, expected, m.state.IsAheadOfMedian())
+	}
+}
