@@ -72,8 +72,13 @@ func testSharingBetweenTenants(t *testing.T) {
 		}))
 		defer server.Close()
 		requireDatagram(t, client.UDPConn, netip.AddrPortFrom(member.ip, 5000), server, "request")
-		require.NoError(t, client.Close())
-		_, err := server.Write([]byte("reply"))
+		// A closed socket can stay open in a child process that has not reached exec. One with another peer refuses at once.
+		rawClient, err := client.SyscallConn()
+		require.NoError(t, err)
+		require.NoError(t, rawClient.Control(func(descriptor uintptr) {
+			require.NoError(t, syscall.Connect(int(descriptor), &syscall.SockaddrInet4{Addr: member.ip.As4(), Port: 5001}))
+		}))
+		_, err = server.Write([]byte("reply"))
 		require.NoError(t, err)
 		_, err = server.Read(make([]byte, 1))
 		require.ErrorIs(t, err, syscall.ECONNREFUSED)
