@@ -97,9 +97,10 @@ func (m *delayedMachine) Checkpoint() (io.WriterTo, func()) {
 }
 
 func TestEntryWaitsForAtMostOneEarlierBatch(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
-	}
+	virtualtime.Run(t, func() { testEntryWaitsForAtMostOneEarlierBatch(t) })
+}
+
+func testEntryWaitsForAtMostOneEarlierBatch(t *testing.T) {
 	const executionTime, finishDelay = 20 * time.Millisecond, 40 * time.Millisecond
 	c := newTestCluster(t, 1, nil)
 	member := c.members[0]
