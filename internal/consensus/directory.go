@@ -83,15 +83,19 @@ func (d *dataDirectory) load() (err error) {
 	var readers sync.WaitGroup
 	var verificationErr error
 	latestIndex := d.checkpoints.FindLatest()
-	readers.Go(func() { _, verificationErr = d.checkpoints.Read(latestIndex, nil) })
-	readers.Go(func() { d.readIncrements(latestIndex) })
+	readers.Go(func() {
+		var incrementReader sync.WaitGroup
+		incrementReader.Go(d.readIncrements)
+		_, verificationErr = d.checkpoints.Read(latestIndex, nil)
+		incrementReader.Wait()
+		if verificationErr == nil {
+			d.startEarlyRestore(latestIndex)
+		}
+	})
 	d.log, d.disk, err = logstore.Open(fileSystem.PathJoin(d.path, logDirectoryName), d.options)
 	readers.Wait()
 	if err != nil {
 		return err
-	}
-	if verificationErr != nil {
-		d.takeEarlyRestore() // It may have read other bytes than a later verification does.
 	}
 	if index := d.disk.State.CheckpointIndex; index > 0 && (index != latestIndex || verificationErr != nil) {
 		_, err = d.checkpoints.Read(index, nil)

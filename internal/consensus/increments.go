@@ -18,7 +18,7 @@ type IncrementalMachine interface {
 	// TakeIncrement returns at once the effect of the entries since its last call or the last restore, or nil if that is not known.
 	TakeIncrement() io.WriterTo
 	// PrepareRestore reads a checkpoint and the consecutive increments that lead from it to index. It changes nothing, and may run
-	// on any goroutine. The checksum of checkpoint may be unverified, but is verified before install, which completes a Restore.
+	// on any goroutine. The checksum of checkpoint has been verified. install completes a Restore.
 	PrepareRestore(index uint64, checkpoint io.Reader, increments [][]byte) (install func(), err error)
 }
 
@@ -65,19 +65,22 @@ func startRestore(machine IncrementalMachine, checkpoints *checkpoint.Store, poi
 	return restore
 }
 
-// readIncrements also starts to restore the latest checkpoint with all of them, which the log nearly always confirms.
-func (d *dataDirectory) readIncrements(latestCheckpointIndex uint64) {
+func (d *dataDirectory) readIncrements() {
 	var err error
 	if d.unselectedIncrements, err = d.checkpoints.ReadIncrements(); err != nil {
 		d.options.Logger.Warn("cannot read an increment; the log is replayed instead", "error", err)
 	}
+}
+
+// startEarlyRestore takes the latest checkpoint, which must be verified, with all increments. The log nearly always confirms them.
+func (d *dataDirectory) startEarlyRestore(latestCheckpointIndex uint64) {
 	if d.machine != nil && latestCheckpointIndex > 0 {
 		point := findRestorePoint(latestCheckpointIndex, d.unselectedIncrements, func(schema.Position) bool { return true })
 		d.earlyRestore = startRestore(d.machine, d.checkpoints, point)
 	}
 }
 
-// takeEarlyRestore waits for the restore that readIncrements has started, and returns it or nil.
+// takeEarlyRestore waits for the restore that startEarlyRestore has started, and returns it or nil.
 func (d *dataDirectory) takeEarlyRestore() (restore *preparedRestore) {
 	if restore, d.earlyRestore = d.earlyRestore, nil; restore != nil {
 		<-restore.done

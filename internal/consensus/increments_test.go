@@ -195,3 +195,24 @@ func TestRestoreIsPreparedOnceBeforeTheNodeChangesTheStateMachine(t *testing.T) 
 	c.checkConvergence()
 	require.EqualValues(t, 1, machine.preparationCount.Load())
 }
+
+// A decoder may size an allocation by a corrupt length, and no recover handles the exhaustion of memory.
+func TestCorruptCheckpointIsNotPassedToTheStateMachine(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	_, member := newClusterWithIncrements(t, true)
+	paths, err := filepath.Glob(filepath.Join(member.config.DataDirectory, checkpointDirectoryName, "*.checkpoint"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		data[len(data)/2] ^= 1
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+	}
+	machine := &incrementalList{}
+	options := logstore.Options{FileSystem: vfs.Default, Logger: slog.Default(), OnFailure: func(err error) { t.Error(err) }}
+	_, err = openDataDirectory(member.config.DataDirectory, options, nil, machine)
+	require.ErrorIs(t, err, ErrCorrupt)
+	require.Zero(t, machine.preparationCount.Load())
+}

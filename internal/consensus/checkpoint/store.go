@@ -118,7 +118,7 @@ func (s *Store) Read(index uint64, restore func(io.Reader) error) (size int64, e
 	return s.readPayload(index, true, restore)
 }
 
-// ReadUnverified is Read for a checkpoint that another call verifies.
+// ReadUnverified is Read for a checkpoint that has just been verified.
 func (s *Store) ReadUnverified(index uint64, restore func(io.Reader) error) (size int64, err error) {
 	return s.readPayload(index, false, restore)
 }
