@@ -86,7 +86,8 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 		reached, conditions := s.sessionServer.WaitThroughBackups(ctx, call.Msg.Version, call.Msg.Hypervisors)
 		return connect.NewResponse(&peerapi.WaitForSwitchesResponse{Reached: reached, Conditions: exportConditions(conditions)}), nil
 	}
-	response := &peerapi.WaitForSwitchesResponse{Reached: s.sessionServer.WaitForVersion(ctx, call.Msg.Version, call.Msg.Hypervisors)}
+	reached, conditions := s.sessionServer.WaitForConditions(ctx, call.Msg.Version, call.Msg.Hypervisors)
+	response := &peerapi.WaitForSwitchesResponse{Reached: reached, Conditions: exportConditions(conditions)}
 	if call.Msg.IncludesEndedSessions {
 		s.readLocalSwitchStates()
 		response.Reached = slices.Compact(slices.Sorted(slices.Values(append(response.Reached, s.machine.Switches.FindConfirmed(call.Msg.Version, call.Msg.Hypervisors)...))))
@@ -94,7 +95,6 @@ func (s peerService) WaitForSwitches(ctx context.Context, call *connect.Request[
 	if len(response.Reached) < len(call.Msg.Hypervisors) {
 		response.Duplicates = s.sessionServer.FindDuplicates(call.Msg.Hypervisors)
 	}
-	response.Conditions = exportConditions(s.sessionServer.ListConditions(call.Msg.Hypervisors))
 	return connect.NewResponse(response), nil
 }
 

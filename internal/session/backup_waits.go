@@ -18,23 +18,14 @@ func (srv *Server) ListStalledMasters() (names []string) {
 	return names
 }
 
-// WaitThroughBackups is WaitForVersion and ListConditions for the hypervisors to which this controller now sends in place of their master.
+// WaitThroughBackups is WaitForConditions for the hypervisors to which this controller now sends in place of their master.
 func (srv *Server) WaitThroughBackups(ctx context.Context, version uint64, hypervisors []string) (reached []string, conditions []Condition) {
-	connections := map[string]*connection{}
-	reached = srv.waitForConnections(ctx, version, hypervisors, func(hypervisor string) *connection {
+	return srv.waitForReports(ctx, version, hypervisors, func(hypervisor string) (found *connection) {
 		for _, b := range srv.backups.byHypervisor[hypervisor] {
 			if b.getGap() != nil {
-				connections[hypervisor] = b.connection
+				found = b.connection
 			}
 		}
-		return connections[hypervisor]
-	})
-	srv.mutex.Run(func() {
-		for _, hypervisor := range reached {
-			if health := connections[hypervisor].probe.Health; health != nil {
-				conditions = append(conditions, Condition{Hypervisor: hypervisor, Health: health})
-			}
-		}
-	})
-	return reached, conditions
+		return found
+	}, false)
 }

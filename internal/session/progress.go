@@ -247,14 +247,38 @@ type Condition struct {
 	Health      *protocol.Health
 }
 
-// ListConditions returns those of hypervisors that have a session here and something to report.
-func (srv *Server) ListConditions(hypervisors []string) (conditions []Condition) {
+// appendCondition appends nothing if c is nil or has nothing to report. The caller holds Server.mutex.
+func appendCondition(conditions []Condition, c *connection) []Condition {
+	if c == nil || c.probe.HoldReason == "" && c.probe.SwitchError == "" && c.probe.Health == nil {
+		return conditions
+	}
+	return append(conditions, Condition{c.hypervisor, c.probe.HoldReason, c.probe.SwitchError, c.probe.Health})
+}
+
+// WaitForConditions is WaitForVersion, and also returns those of hypervisors that have something to report.
+func (srv *Server) WaitForConditions(ctx context.Context, version uint64, hypervisors []string) (reached []string, conditions []Condition) {
+	findSession := func(hypervisor string) *connection { return srv.sessions[hypervisor] }
+	return srv.waitForReports(ctx, version, hypervisors, findSession, true)
+}
+
+// waitForReports is waitForConnections, with the conditions of the reached hypervisors, and of the others if includesLagging. A missing
+// Condition means that all ports are active, so it is from the same Probe as the version, even after the connection's end or Hello.
+func (srv *Server) waitForReports(
+	ctx context.Context, version uint64, hypervisors []string, findConnection func(string) *connection, includesLagging bool,
+) (reached []string, conditions []Condition) {
+	connections := make(map[string]*connection, len(hypervisors))
+	srv.waitForConnections(ctx, version, hypervisors, func(hypervisor string) *connection {
+		connections[hypervisor] = findConnection(hypervisor)
+		return connections[hypervisor]
+	})
 	srv.mutex.Run(func() {
 		for _, hypervisor := range hypervisors {
-			if c := srv.sessions[hypervisor]; c != nil && (c.probe.HoldReason != "" || c.probe.SwitchError != "" || c.probe.Health != nil) {
-				conditions = append(conditions, Condition{hypervisor, c.probe.HoldReason, c.probe.SwitchError, c.probe.Health})
+			if c := connections[hypervisor]; c != nil && c.probe.Version >= version && !c.probe.DuplicateIdentity {
+				reached, conditions = append(reached, hypervisor), appendCondition(conditions, c)
+			} else if includesLagging {
+				conditions = appendCondition(conditions, findConnection(hypervisor))
 			}
 		}
 	})
-	return conditions
+	return reached, conditions
 }
