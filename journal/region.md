@@ -4,7 +4,7 @@
 
 Do 160 controller vCPUs serve 20,000 agents with tenants of 50,000 ports, through the loss of a zone, and where does the time go? One machine cannot answer that: the switches' tables take about 800 GB.
 
-**Not yet.** The only full run collapsed in its first seconds, before any fault. Two causes are fixed, and [others are open](#open).
+**They keep up, and miss the targets.** The first full run collapsed in its first seconds. The [last](#where-the-time-goes) has no backlog and exact tables, but a p99 of 2.4 s after the loss, and late changes. See [what stands in the way](#what-stands-in-the-way).
 
 ## The workload
 
@@ -126,8 +126,68 @@ A large tenant's patch is one range of its shared queue. An image now merges its
 
 ## The checker
 
-It did not finish at this size. Gateways put all tenants into one model, which visited every hypervisor for each router, and all ports of a hypervisor for each change. A large tenant's 1.7 billion deliveries each took a lock. The check of a full run now takes 7 minutes on 8 cores, and needs nearly 32 GiB.
+It did not finish at this size. Gateways put all tenants into one model, which visited every hypervisor for each router, and all ports of a hypervisor for each change. A large tenant's 1.7 billion deliveries each took a lock. The check of a full run now takes 7 minutes on 8 cores. It took 27 GiB before it freed the flows that it had indexed.
 
-## Question for the next runs
+## Later runs on separate machines
 
-With the load limit and paced backups, do 15 masters serve the whole profile through `zone-loss`? If not, do 27, or is the limit a cost that every controller has?
+The question was whether 15 masters now serve the whole profile through `zone-loss`, and if not, whether 27 do. Each row is one run, and includes other work on [admission](master-lag.md) and [saturation](saturation.md), so the rows do not separate the gains.
+
+| Run | New in it | Result | Cause |
+|---|---|---|---|
+| 5, a slice of 3 masters | Packed ranges | The panic above. In the burst, masters of 2,000 agents kept applying, but `/metrics` and the agents' reports waited 6 s. | Each new or ended connection took its own turn of the lock, of 10 to 20 ms, and thousands of unsubscriptions preceded each `Hello`. They are now batched. |
+| 6, `729e4613` | That batching; agents stay | No collapse. Five masters lost their agents in the first 2 s, and agents moved all the time. 44,000 calls stayed in the driver. Two fleets ran out of memory, so there is no report. | Sending at once offered 140,000 packets/s. The links overflowed in 0.2 s, and the limiter then kept them full. Admission also held the large tenants for the CPU pressure of a leader without sessions. |
+| 7 | The load limit | Balanced until the loss. Median fleet, all tenants: fault p99 33 s. | The backups' limiter counted at most 256 packets per pass, so they sent 35,000 messages/s. Each overflow followed that. Moved agents' snapshots queued as bulk, at 120 a second. Admission stayed at its lowest rate, for a lag of 50 ms. |
+| 8 and 9, `7018786f` | Paced backups, snapshots as deltas | Under 1,600 calls in the driver at every sample of run 8. Fault p99 2.6 s with 15 masters, and 1.6 s with 27. | Below |
+
+The load limit is a constant, which I first wanted to avoid. The alternative was to remember the rate at which a link was last congested, and to stay below that. It was not built: one stall in a failover would lower `nalora`'s rate for a long time. The limit needs 300,000 held deliveries a second, which no tenant of `nalora` causes. Its cost beside a bulk load at the full `nalora` size was not measured.
+
+`BenchmarkStore -profile nalora`, alternately before and after these changes on a loaded machine, took 10.2, 14.3, 14.2 and 13.2, 13.9, 15.1 µs per change. The heap grew by 17 MiB, for the history.
+
+## Where the time goes
+
+Run 8, with 15 masters. [performance.md](../docs/performance.md#a-region) has its figures beside the targets. Times are in ms.
+
+| Period | Small tenants at the median fleet, p50 / p99 | A session's time between deltas | Limit |
+|---|---|---|---|
+| Quiet | 51 / 573 | 61 | The floor, 5 / 13, plus that time |
+| Burst | 248 / 1,210 | | |
+| Launch | 50 / 1,139 | 47 | |
+| The 5 s after the loss | 279 / 2,411 | 200 or more | A verdict after 100, and a takeover of about 50 |
+| Evacuation | 231 / 1,839 | 226 | |
+
+The phases are of 7,895 changes before the loss, along the path to each one's last switch.
+
+| Phase | p50 | p99 | Mean of the fastest 90% | Mean of the slowest 1% | Activity |
+|---|---|---|---|---|---|
+| From the schedule to the commit, summed | | | 5 | 4 | Sending, disk |
+| `notify` | 8 | 129 | 12 | 10 | Sending |
+| `apply_queue` | 0.5 | 166 | 21 | 37 | Waiting |
+| `execute` and `publish` | | | 17 | 32 | Computing |
+| `hold` | 220 | 1,415 | 266 | 1,560 | Waiting for the packet budget |
+| `send` and `receive` | | | 23 | 32 | Sending |
+| `write` | 4 | 204 | 10 | 101 | Computing |
+| Total | 336 | 1,594 | | | |
+
+| Step | Half | 90% | Last |
+|---|---|---|---|
+| The switches of a wide change, p50 | 77 | 144 | 517 |
+| The lost zone's switches have a snapshot, from the return | 3,800 | 7,400 | 14,000 |
+
+The return's limit is about 3 s: 750 MB from 10 masters at 200 Mbit/s.
+
+| Machine, in the evacuation | Busy cores | Idle | Stolen | Packets/s; Mbit/s sent |
+|---|---|---|---|---|
+| A master | 4.1 to 4.6 | 2.7 to 3.3 | 0.2 to 0.8 | 45,000; 260 |
+| The median fleet, of 370 agents | 2.6 | 5.1 | 0.2 | Receives 11,000; 69 |
+
+**Why the last were last.** All 79 of the slowest 1% spent longest in `hold`, on three masters. In the samples, a backlog of about 1 s comes with a slowdown of 20 to 45: the master's packet limiter has found an overload, and spaces its deltas by 400 ms or more. The fleets are not the limit, except the two with nearly 4 stolen cores.
+
+## What stands in the way
+
+1. **The packet limiter's reaction.** One overflow sets its lowest rate, and it takes 1 to 2 s to return. That is the p99 in every period. It also makes a master shed agents, and twice a verdict of `slow_link` moved all agents of one.
+2. **Bytes in the evacuation.** At 11,000 changes/s a master's deltas take 168 Mbit/s at one per 226 ms. The target needs one per 100 ms, which this link carries only with a shorter encoding. With 27 masters the median was 125.
+3. **The lock** is 72% busy in the burst and after the loss: `Publish` 42 to 47%, and the rounds 24 to 30%. Three cores are idle meanwhile. Some masters were 0.3 to 1.2 s stale for 2 s after the loss. This cost hardly falls with more masters.
+4. **The return.** The zone's agents reached the masters unevenly, up to 1,100 at one, and their snapshots took about 90 Mbit/s of each link. The returned controllers need 10 to 19 s to catch up, so they take none. When the leader then crashes, the majority needs a returned voter, and nothing commits for 1.5 s. Agents that returned to a controller too early left it again on a verdict of `slow_apply`.
+5. **A view in transfer delays its switch's other changes.** That was not separated from the causes above.
+
+No run went beyond the target, because none met it.
