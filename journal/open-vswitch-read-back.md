@@ -64,3 +64,21 @@ Milliseconds from the process's start, one run each on a loaded machine:
 | All | 268 | 182 |
 
 An aggregate request visits every flow, on the thread that forwards. The tables' statistics have the same count without that. The worst change during the read-back waited 95 ms, which is one shard. A listing still holds the connection throughout, because it must show one version.
+
+## A faster start
+
+That still left 175 to 221 ms on a quiet machine, against a target of 200. Timers in the agent gave these steps, in milliseconds, in single runs on three cores of a loaded machine:
+
+| Step | Before | Change | After |
+|---|---|---|---|
+| Start of the process | 10 | | 10 |
+| Connections to both daemons | 21 | The input loads meanwhile | 20 to 30 |
+| Loading the input, after that | 58 to 65 | | 55 in a run that was slower throughout |
+| Reading the local ports' owners | 14 to 15 | No map lookup for each neighbor | 7 |
+| Compiling, and the first batch | 53 to 58 | | 50 to 73 |
+| Session | 17 | | 15 |
+| Saving the input again | 43 | The file is continued, and a snapshot that answers a sketch is appended as a patch | 0.1 |
+
+The continued file alone took the whole from 220 to 232 ms down to 170 to 185. The other two gains were within the noise of that machine. All three gave 127 to 164 ms on the quiet one.
+
+Compiling beside the read of the owners gained nothing measurable, nor did huge pages, although page faults took a fifth of the CPU time. Neither was kept. What remains is one pass over 300,000 entries to insert them, one to verify their digest, and one to compile them.
