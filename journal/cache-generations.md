@@ -30,16 +30,28 @@ Conntrack is the one input of the cache that a program can change for single str
 - **Only changes with packets select connections:** a rule or a member whose counter has one, an addition that a packet has missed, and the flows of local ports. A write that is due anyway now reads the counters too.
 - **A listing costs 5 µs for each entry of its zone,** on the thread that forwards. The agent reads the zones' counts first, and lists the smallest first. The listing's regular expression was replaced, which had also missed the TCP state of an entry with a label.
 - **A stream from another hypervisor to a new local port is dropped before conntrack,** so it has no label. It took 99 ms when the others took 17 to 29. Its packets now go to the agent, which replays them. They have a meter with a burst of 1,000, which the write refills by modifying it.
-- **One round trip for each replay was too slow for 1,000 packets a second:** the stream had no gap only after 62 to 80 ms. The queued packets now share an exchange, and another write no longer ends the replays.
+- **With one round trip for each replay,** the stream had no gap only after 62 to 80 ms. The queued packets now share an exchange, and another write no longer ends the replays. The two together gave 23 to 25 ms.
 
 ## Where the time goes
 
-PHASES
+[Performance](../docs/performance.md#a-loaded-open-vswitch) has the results: a deleted rule went from 90 to 130 ms to 12 to 14, at equal loss and cores. The phases below come from timers in the agent, in one run of each kind on three cores of a loaded machine. They are the median and the maximum of 26 to 42 changes, in ms, and the timers add some time.
+
+| Phase | A rule of a small tenant | A rule of the largest | A local port of a small tenant | Limit |
+|---|---|---|---|---|
+| Examine the change, and read its counter | 1.0, 9.5 | 1.0, 14 | 0.7, 6.3 | One round trip |
+| Write the bundle; for a port also its zone and meters | 4.1, 8.6 | 4.3, 11 | 17, 30 | Two |
+| Read the sizes of the table and the zones | 3.5, 20 | 3.5, 12 | 3.3, 16 | None, with the limiter's counts |
+| List the zones, up to the first selected connection | 2.4, 6.0 | 7.5, 14 | 1.5, 6.2 | One, and 5 µs for each entry |
+| Set its generation | 0.8, 9.0 | 1.2, 8.6 | 0.8, 4.6 | One |
+| All, with the gaps between them | 16, 36 | 22, 40 | 27, 43 | Five round trips: about 4 ms |
+
+The agent computes little. Nearly all of each phase is the wait for the switch's main thread, which also forwards and is 80 to 90% busy, so a round trip takes about 0.8 ms. I stopped at three times that limit, and a quarter of the target. The next step would be to take the sizes from the connection limiter.
 
 ## Left open
 
 - Ping, a new connection between the addresses of a recent one, the first pass of a new port's own packets, and the packets to a remote port that has migrated still wait for the revalidation.
 - So does a zone above 1,900 entries on the userspace datapath. A rule of the largest tenant lists 12 zones, one after another.
-- With 106,700 megaflows a revalidation costs 1.6 core-seconds, so a tenant's credit covers five changes. Those took 17 to 60 ms, and the later ones about 1.5 s, which is the bound on urgent writes.
+- With 106,700 megaflows a revalidation costs 1.6 core-seconds, so a tenant's credit covers five changes. The medians of three were either 17 to 60 ms, or 1.4 to 1.7 s once it was used up.
+- With probes in the largest tenant, 3 of 84 single packets for a new rule were lost, and 1 of 42 before. I suspect a miss meter that they share with a port whose connections had just been flushed, and have not confirmed it.
 
 The tests pause the revalidators, so they check this by counts, also on the kernel datapath. Each fails without its part: either flow, the refill, or the clearing of `ct_mark`.

@@ -39,7 +39,7 @@ I rejected `revalidator/pause` from its source. It would let every bundle throug
 
 ## Where the time goes
 
-[Performance](../docs/performance.md#a-loaded-open-vswitch) has the results. For a change that packets need, at 13,700 megaflows:
+Against `887f071`, pacing took the revalidators from 1.41 to 1.96 cores down to 0.14 to 0.20, and the loss at 106,700 megaflows from 18 to 50% down to 0.01% at most. For a change that packets need, at 13,700 megaflows:
 
 | Phase | Median, ms | Limit |
 |---|---|---|

@@ -22,4 +22,4 @@ The 200 ports then took 0.1 s, and the longest gap was 0.07 s, in one run.
 **Left open.** On `netdev`, a write that gives many zones with entries to new owners still waits for a walk per zone, 40 to 55 ms at 1,000,000 entries.
 The switch now forwards between them. Skipping those flushes would rest a change of tenant on the 16-bit owner hash alone, and writing the ports
 later would report a version that the table lacks. One listing of the table, followed by deletions of single entries, was measured and rejected: at 1,000,000 entries on the dummy datapath
-it took 3.4 s, on the thread that forwards, against 0.08 s for a flush. `TestReuseOfManyBusyZonesCostsFewWalks` is an expected failure.
+it took 3.4 s, on the thread that forwards, against 0.08 s for a flush. Version 3.1 has no other command that covers several zones in one walk, and an address without an owner has no hash at all. A fix needs the zone's tenant in each entry's `ct_label`, compared in table 21. `TestReuseOfManyBusyZonesCostsFewWalks` is an expected failure.
