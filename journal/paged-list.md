@@ -54,3 +54,16 @@ At `--scale 10 --rate 20000 --controllers 3` on 16 cores, `get all -o json` took
 ## At 20,000 changes a second
 
 In one run at `nalora-10x` with 20,000 changes/s offered, on 16 cores, `get all --watch -o json` printed its listing of 1,658 MB after 66 s. Differences of 296, 46 and 52 MB followed within 18 s. The run was stopped 5 s later, so it does not show that the watch then stays current.
+
+## With three controllers on a busy host
+
+`TestListingsAndTheirWatchesKeepUpWithTheLoad` has not passed at `nalora-10x` with 20,000 changes/s.
+
+| Run | Result |
+|---|---|
+| One controller, with the load and the command on 4 cores | The cores were saturated, and the load fell to 16,000 to 18,000 changes/s, so the test failed. `List` took 33 s. `get all` printed 1,358 MB in 148 s, with 266 MiB. `get all --watch` took 2,634 MiB for a coalesced transaction. |
+| Three controllers on 32 cores at `35cbd08a`, with 3.4 stolen | The load kept its rate. `List` from one controller took 38 s. `get all` failed with `out_of_range` three times in 68 s, which ended the test. |
+
+**The watch's memory.** The command now formats each part of a transaction into its spool, through `Client.WatchParts`. Its memory at that size has not been measured since.
+
+**The failure.** Only the controller of the first page has the snapshot. A read leaves a controller whose probe is 50 ms late, another one answers `out_of_range` once the listing has outlasted the history, and the client's search for the version skips the controllers that are not responsive. A test with a paused controller reproduces that error. That this was the cause in the run is inferred, not traced. The search should ask those controllers too, with a short timeout.

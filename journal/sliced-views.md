@@ -61,7 +61,7 @@ On 32 cores, with three real switches and `--agent-fraction 0.02`, other tenants
 
 ### The staggering lost
 
-The same command with `--bulk-load churn` at `11ecdaf8`, alternately with a build whose `minStaggeredInterval` turned it off. Figures are the other tenants' p50 / p99, with the stolen cores in parentheses.
+The same command with `--bulk-load churn` shortly before `9adbc5f6`, alternately with a build whose `minStaggeredInterval` turned it off. Figures are the other tenants' p50 / p99, with the stolen cores in parentheses.
 
 | Variant | Runs |
 |---|---|
@@ -72,6 +72,8 @@ The same command with `--bulk-load churn` at `11ecdaf8`, alternately with a buil
 The guess was that 740 deltas at once occupy the fleet's cores for 4 ms of every 40. But a narrow change already overtakes them in the sender, and the phases cost the fleet 0.4 cores more. The commit "session: send a heavy tenant's deltas without phases" removes them.
 
 An earlier series at `dac694e8`, on a busier host, had 125 (5.8 stolen) and 1,333 (15) with the phases, and 55 (4.8) and 11.6 (0.36) without. Nearly all of those delays were in `receive` and `write`: the simulated switches lacked cores.
+
+At `35cbd08a`, on a host that took 9.5 to 11 cores, one run of `crash-leader` each had a p99 of 22.7 ms in the fault window with `churn` and 15.7 without. The steady windows had 119 and 16.7: one stall of 240 ms in `receive`, beside a collection in the fleet, set the former.
 
 ## Gateways
 
@@ -84,4 +86,4 @@ A gateway's flows, unlike a port's, have keys that another entry can take over, 
 ## What stands in the way
 
 - **A view is still transferred and decoded in order** with other tenants' deltas: about 3 ms for 30,000 entries and 15 ms for 150,000, and the link's time. Slices in the protocol would need digests of partial views. Beside `churn`, `receive` has 3 ms of the slowest 1% of the changes, and 2.2 to 2.5 ms without it.
-- **`both` and `large-flood` miss 30 ms with 800 agents on one machine.** A transaction is atomic on each switch, and later changes follow it in order. It reaches 740 simulated switches, which share 32 cores. With 20 agents, each has a core as on real hypervisors, and the p99 beside `both` is 11.9 ms instead of 459. The profile of a fleet has no dominant part: verifying 24%, deferring 14%, compiling 12% and writing 12%. Even at 3.5 ms per switch, a third of a microsecond per entry, the fleet would need 90 ms after a commit of 60 ms. A p99 of 30 ms allows 90 ms for both.
+- **`both` and `large-flood` miss 30 ms with 800 agents on one machine.** A transaction is atomic on each switch, and later changes follow it in order. It reaches 740 simulated switches, which share 32 cores. With 20 agents, each has a core as on real hypervisors, and the p99 beside `both` is 11.9 ms instead of 343 to 459. Beside `large-flood` it is 191 ms at `35cbd08a`. The profile of a fleet has no dominant part: verifying 24%, deferring 14%, compiling 12% and writing 12%. Even at 3.5 ms per switch, a third of a microsecond per entry, the fleet would need 90 ms after a commit of 60 ms. A p99 of 30 ms allows 90 ms for both.

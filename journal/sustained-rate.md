@@ -44,7 +44,7 @@ The limit of 75% was a second trap: it capped the heavy rate below the offered r
 
 `holdfast bench` records each change, in several KB until its check ends, so it cannot run 30 million. `internal/testbed/sustained` generates the same mix on demand, without the six hot ports. It sends one request in a hundred again after 165 s, and expects the same version.
 
-One run at `dac694e8` plus that test, with three controllers and 8 agents on a virtual machine of 32 cores. Its host took 1.3 to 7.7 of them.
+One run at `d6b9862e` plus that test, with three controllers and 8 agents on a virtual machine of 32 cores. Its host took 1.3 to 7.7 of them.
 
 | Minutes | Changes/s in each 30 s | p99 of the acknowledgement, ms | A controller's peak, MiB |
 |---|---|---|---|

@@ -90,15 +90,16 @@ A pair on 16 busy cores each, before this change, had a p99 of 95, and 74 for `b
 
 A tenant that started with 10,000 changes/s was delayed for seconds, because wide work grew by 10% per sample. It now grows by 25% while the switches' tail and the sender are below 40% of their limits, and one slow sample no longer halves the rate. That change had been tried and removed once, after a single run of `flood` with a p99 of 92 ms against 75.
 
-Both of those figures were the driver's. In a run at `dac694e8` with a p99 of 48 ms, the slowest changes were those of the 300 ms after the flood's start, in `schedule`, and the floor's p99 was 49 ms too. The driver was creating 10,000 goroutines, whose stacks took new pages. It now creates them before the load.
+The driver probably set the latter. In a run at `dac694e8` with a p99 of 48 ms, the slowest changes were those of the 300 ms after the flood's start, in `schedule`, and the floor's p99 was 49 ms too. The driver was creating 10,000 goroutines, whose stacks took new pages. It now creates them before the load.
 
 | `flood`, 32 cores | Stolen | Others' p50 / p99 | Their worst | The flood's changes |
 |---|---|---|---|---|
 | `dac694e8` | 0.62 | 5.4 / 48 | 140 | 27,048 |
-| `11ecdaf8`, with both changes | 0.12; 0.09 | 5.0 / 27; 5.2 / 18 | 87; 87 | 32,110; 55,874 |
+| Shortly before `9adbc5f6`, with both changes | 0.12; 0.09 | 5.0 / 27; 5.2 / 18 | 87; 87 | 32,110; 55,874 |
 | The same without the [phases](sliced-views.md#the-staggering-lost) | 0.07 | 4.8 / 57 | 186 | 29,879 |
+| `35cbd08a` | 0.02; 11.7 | 5.1 / 19.6; 13 / 83 | 96; 205 | 59,047; 26,781 |
 
-After the first 200 ms, no change of those three runs took over 28 ms, also where the flood reached 5,000 changes/s. So the faster growth costs the others nothing that these runs show.
+After the first 200 ms, no change of the last four quiet runs took over 28 ms, also where the flood reached 5,000 changes/s. So the faster growth costs the others nothing that these runs show.
 
 ## A delay with another cause
 
