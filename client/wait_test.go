@@ -135,7 +135,13 @@ func TestClientUsesANonVoterOnceItReachesNoVoter(t *testing.T) {
 }
 
 // List ignores its filters, as a controller does whose release does not know them.
-func (c *fakeController) List(context.Context, *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
+func (c *fakeController) List(ctx context.Context, _ *connect.Request[holdfastv1.ListRequest]) (*connect.Response[holdfastv1.ListResponse], error) {
+	if err := c.waitWhilePaused(ctx); err != nil {
+		return nil, err
+	}
+	if behavior := c.behavior.Load(); behavior != nil {
+		return nil, (*behavior)(ctx)
+	}
 	port := &holdfastv1.Port{Id: "p", Labels: map[string]string{"owner": "a"}}
 	return connect.NewResponse(&holdfastv1.ListResponse{Resources: []*holdfastv1.Resource{{Kind: &holdfastv1.Resource_Port{Port: port}}}}), nil
 }

@@ -45,14 +45,12 @@ func (c *Client) List(ctx context.Context, request *holdfastv1.ListRequest) (*ho
 }
 
 // ListPage returns one page. historyID is that of the previous page, or 0. The error is ErrCompacted if the cluster has been
-// restored since, or if no responsive controller has the version. One that has restarted has fewer versions than the others.
+// restored since, or if no controller that answers has the version. One that has restarted has fewer versions than the others.
 func (c *Client) ListPage(ctx context.Context, request *holdfastv1.ListRequest, historyID uint64) (*holdfastv1.ListResponse, error) {
 	page, err := c.Intent().List(ctx, connect.NewRequest(request))
-	for _, target := range c.pool.getEndpoints() {
-		if connect.CodeOf(err) == connect.CodeOutOfRange && target.isResponsive() {
-			if other, otherError := newIntentStub(target).List(ctx, connect.NewRequest(request)); otherError == nil {
-				page, err = other, nil
-			}
+	if connect.CodeOf(err) == connect.CodeOutOfRange {
+		if other := c.findPage(ctx, request); other != nil {
+			page, err = other, nil
 		}
 	}
 	switch {
@@ -64,6 +62,27 @@ func (c *Client) ListPage(ctx context.Context, request *holdfastv1.ListRequest, 
 		return nil, fmt.Errorf("%w: a page has history_id %d, expected %d", ErrCompacted, page.Msg.HistoryId, historyID)
 	}
 	return page.Msg, nil
+}
+
+// findPage returns nil unless some controller serves request. The only one with the listing's snapshot may be
+// stalled for a moment, so those that are not responsive are asked too: last, and for probeTimeout in all.
+func (c *Client) findPage(ctx context.Context, request *holdfastv1.ListRequest) *connect.Response[holdfastv1.ListResponse] {
+	var unresponsive []*endpoint
+	for _, target := range c.pool.getEndpoints() {
+		if !target.isResponsive() {
+			unresponsive = append(unresponsive, target)
+		} else if page, err := newIntentStub(target).List(ctx, connect.NewRequest(request)); err == nil {
+			return page
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	for _, target := range unresponsive {
+		if page, err := newIntentStub(target).List(ctx, connect.NewRequest(request)); err == nil {
+			return page
+		}
+	}
+	return nil
 }
 
 func newIntentStub(target *endpoint) api.IntentServiceClient {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -44,4 +45,26 @@ func TestWatchReconnectsAfterALongSilence(t *testing.T) {
 		return nil
 	})
 	require.ErrorIs(t, err, errResumed)
+}
+
+// Only the controller that has served the first page keeps the snapshot of a long listing.
+func TestListingWaitsBrieflyForTheOnlyControllerThatHasItsVersion(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	cluster := startFakeCluster(t, 3)
+	apiClient, holder := cluster.newClient(t, false), cluster.controllers[0]
+	for _, other := range cluster.controllers[1:] {
+		other.setBehavior(failWithCode(connect.CodeOutOfRange))
+	}
+	holder.isPaused.Store(true)
+	time.AfterFunc(1200*time.Millisecond, func() { holder.isPaused.Store(false) })
+	time.Sleep(700 * time.Millisecond)
+	_, err := apiClient.ListPage(t.Context(), &holdfastv1.ListRequest{Version: 7}, 0)
+	require.NoError(t, err)
+
+	holder.isPaused.Store(true)
+	defer holder.isPaused.Store(false)
+	_, err = apiClient.ListPage(t.Context(), &holdfastv1.ListRequest{Version: 7}, 0)
+	require.ErrorIs(t, err, client.ErrCompacted)
 }
