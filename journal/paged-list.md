@@ -66,4 +66,4 @@ In one run at `nalora-10x` with 20,000 changes/s offered, on 16 cores, `get all 
 
 **The watch's memory.** The command now formats each part of a transaction into its spool, through `Client.WatchParts`. Its memory at that size has not been measured since.
 
-**The failure.** Only the controller of the first page has the snapshot. A read leaves a controller whose probe is 50 ms late, another one answers `out_of_range` once the listing has outlasted the history, and the client's search for the version skips the controllers that are not responsive. A test with a paused controller reproduces that error. That this was the cause in the run is inferred, not traced. The search should ask those controllers too, with a short timeout.
+**The failure.** Only the controller of the first page has the snapshot. A read leaves a controller whose probe is 50 ms late, another one answers `out_of_range` once the listing has outlasted the history, and the client's search for the version skipped the controllers that are not responsive. A test with a paused controller reproduces that error. That this was the cause in the run is inferred, not traced. Since `dc88d91b` the search asks those controllers too: last, and for 2 s in all (`TestListingWaitsBrieflyForTheOnlyControllerThatHasItsVersion`).
