@@ -44,3 +44,16 @@ In the first, the survivors had three idle cores while single agents waited for 
 | Wrong guess: checkpoints cause the steady tail. | They last 1.1 to 2.6 s in every 35, and rarely coincided with a lag. Collections do: see below. |
 
 Backups' progress reports needed no change. Their interval grows with the cluster, to 9 ms at 45 controllers, so each sends and receives at most 5,000 a second.
+
+## The first full run: the leader reads too few messages
+
+At `f036c11` the 40 masters stayed balanced, but only about 15,000 changes a second were committed after the election, and the driver's backlog grew to 310,000. The run was stopped before its report. The driver had 4,096 calls open, and the leader only about 600 in progress, so the rest waited unread in the ten streams. Both slices had shown the onset: 2,500 open calls, which is ten times the count at which a stream began to share messages, and a phase `client` of 112 ms.
+
+The likely cause, which was not traced: two small messages are decoded at a time, and each holds its turn while it waits for the state machine's lock to find its tenant. That allows about 1,500 messages a second, and ten busy streams sent 2,000.
+
+| Option | Result |
+|---|---|
+| Wrong guess: the driver's ordering keys serialize the hot resources | They cost under 130 changes a second even at a latency of 300 ms. |
+| A send interval of up to 12 ms, not 5, from 128 open calls, not 256 | In a model that reads 143 messages a second per stream, the open calls after 10 s fall from 8,190 to 1,416. Single calls refill the queue as soon as it drains. |
+| The same, and the stream stays busy for 10 s afterwards | Chosen: under 128. |
+| More decoders, or none during the wait for the lock | Not tried. The gate is what keeps a flood of writes off most cores. |
