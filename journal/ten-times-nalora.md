@@ -57,3 +57,44 @@ The likely cause, which was not traced: two small messages are decoded at a time
 | A send interval of up to 12 ms, not 5, from 128 open calls, not 256 | In a model that reads 143 messages a second per stream, the open calls after 10 s fall from 8,190 to 1,416. Single calls refill the queue as soon as it drains. |
 | The same, and the stream stays busy for 10 s afterwards | Chosen: under 128. |
 | More decoders, or none during the wait for the lock | Not tried. The gate is what keeps a flood of writes off most cores. |
+
+That run also had the only timing of queries at 40,000 hypervisors. Under load, from the start of the command line's process: `status` took 161 to 173, one port's status 168 to 258, and `wait` for a port 219 to 240, against 138 to 244 for `get` of one hypervisor. Its restart after SIGKILL took 5,800.
+
+## The second full run
+
+`b48cbce` sustained 19,989 changes a second with exact tables, and **missed every target**; [the manual](../docs/performance.md#scaling) has the table. It is worse than the run of `b605e35`. The hosts took more this time, and the two builds did not alternate, so a regression is neither shown nor excluded. Two elections in its first 12 s left two leaders whose hosts took 3.6 and 2.8 cores, so the cut hit no leader. Since the slices, the early restore waits for the checkpoint's verification, so their restart times may be too low for this build. An attempt to time the first write after a power cut failed: the command ran before any controller listened.
+
+### Where the time goes
+
+The limit is the floor of the same run: 10 / 61 at the median fleet, against 247 / 2,656. It leaves out execution, about 3 ms for a batch, and the 16 ms in which a master's 60,000 packets a second reach its 1,000 agents.
+
+The phase trace of the full run has only 630 steady changes, from its first 1.5 s, when the load started at once. The slice beside it ran on the same build, with five masters of 2,000 agents, three voters and no fault. It had 66 / 517, a floor of 5.1 / 15, no violation, and 192 shed agents.
+
+| Phase | Full: p50; p90; p99 | Its slowest 1% | Slice: p50; p90; p99 | Its slowest 1% |
+|---|---|---|---|---|
+| Wait in the driver | 92; 263; 440 | 449 | 0.1; 0.9; 6.3 | 0.7 |
+| Client to leader | 27; 293; 327 | 24 | 3.4; 10; 52 | 5.0 |
+| Admission to commit, the sum of the medians | 14 | 22 | 3.9 | 4.7 |
+| The master learns of it | 35; 209; 373 | 127 | 9.5; 23; 86 | 17 |
+| Wait for execution | 50; 275; 529 | 336 | 0.1; 18; 132 | 3.1 |
+| Execution and publication, the sum of the medians | 14 | 65 | 8.0 | 8.8 |
+| Wait for a packet | 36; 214; 724 | 596 | 32; 74; 747 | 876 |
+| To the agent | 13; 237; 476 | 95 | 3.0; 22; 56 | 5.7 |
+| The fastest 90%: computing; disk; sending; waiting | 26; 3; 264; 264 | | 11; 0.8; 28; 40 | |
+| A wide change reaches half; 90%; all switches, p50 | 385; 487; 1,005 | | 50; 74; 107 | |
+
+| The 40 masters before the cut | Median | 90% | Last |
+|---|---|---|---|
+| Cores busy; stolen | 3.9; 1.0 | 4.5; 3.0 | 4.7; 4.7 |
+| Packets sent per second | 36,000 | 47,000 | 50,000 |
+| Greatest staleness; greatest backlog | 1,000; 190 | 1,990; 1,770 | 6,470; 3,910 |
+| Greatest slowdown of the packet rate | 10 | 50 | 152 |
+
+In both, all of the slowest 1% came from one master.
+
+### What stands in the way
+
+1. **Starved hosts.** Execution takes 16 to 20 µs per change here, a third of one core. With 40% of each runnable vCPU, a replica without agents falls behind: in traces its executing goroutine ran 53 to 81% of the time. Every wide change waits for such a master until its agents have left.
+2. **The packet limiter follows the host's delay.** The tunnel runs on the same starved vCPUs, so the rate falls by 10 to 150 times with few or no drops, and a slowed controller is no backup.
+3. **Collections.** In the first slice each lifted the median change from 55 to 195 ms for half a second, every 8 s, on all masters at once. That alone exceeds the target. The intent's pages are about two thirds of the objects to mark; a tree without pointers would remove them.
+4. **The leader's API** has little headroom at 20,000 calls a second, and its decoders wait for the executing goroutine's lock.
