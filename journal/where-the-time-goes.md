@@ -354,3 +354,69 @@ I suspected the agent's changes after `86f56d0e`, so three more runs followed on
 | `site-loss` | `0e09e646` | 0.03 | 4.5 / 16.3 | 1.4 / 4.4 | 28.3 | 322 | 1,578 | 406,000 |
 
 So a busy host turns a p99 of 28 after a site's loss into 320. The next experiment is that scenario beside a known competing load, with and without the CPU throttle. The storm misses its 1,500 on a quiet host too, and [its cause](passive-backups.md#the-snapshot-storm) is still unknown.
+
+## Without the convoy
+
+Commit `21eb3d95`: [no convoy at the lock](lock-convoy.md), and [a cheaper takeover with three writers](cheaper-takeover.md). The method is the same. Before the runs, 48 GiB of the machine's memory were touched once, because a fresh virtual machine faults them in from its host.
+
+**On a quiet host a change took 5.0 / 11.9, beside a [limit](#the-limit) of 0.7 / 3 to 4.5, and the p99 after a crash was 14.5, against 35 for the release. The target of 12 is still missed.** The host became busy from run 4 on, which hit two runs of this build and one of the release. No run was discarded, and none had a violation, a redundant write or a false election.
+
+| Run | Commit | Stolen cores | Steady | Floor | p99 after each crash | Last sweeps | False failovers | Cores per controller; of the fleets | Packets/s |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `b605e35` | 1.1 | 16.2 / 29.8 | 1.8 / 4.2 | 37.2, 34.9, 58.4, 32.9 | 77, 80, 119, 67 | 0 | 1.81; 11.1 | 263,000 |
+| 2 | `21eb3d95` | 0.08 | 5.0 / 11.9 | 1.4 / 3.8 | 13.3, 14.8, 20.6, 14.2 | 25, 25, 30, 33 | 0 | 2.20; 10.6 | 423,000 |
+| 3 | `b605e35` | 0.5 | 15.9 / 34.6 | 1.6 / 5.0 | 34.2, 37.1, 33.3 | 60, 62, 57 | 0 | 1.82; 11.2 | 264,000 |
+| 4 | `21eb3d95` | 11.0 | 34 / 180 | 5.2 / 38 | 243, 89, 210 | 176, 84, 220 | 0 | 1.70; 7.6 | 251,000 |
+| 5 | `b605e35` | 12.7 | 67 / 263 | 7.0 / 30 | 232, 325, 237 | 324, 399, 281 | 1,023 | 1.32; 7.9 | 167,000 |
+| 6 | `21eb3d95` | 11.6 | 43 / 166 | 7.0 / 50 | 101, 150, 83 | 141, 30, 88 | 398 | 1.68; 7.5 | 241,000 |
+
+`snapshot-storm` followed, with 7.6 and 7.9 stolen cores: 1,528 for the release and 1,461 for this build, whose steady latencies were 26 / 62 and 21 / 69.
+
+The rest is from run 2: 6,785 steady changes, and 10,001 after the crashes.
+
+| Phase | Activity | p50 | p90 | p99 | Last | Mean of the fastest 90% | Mean of the slowest 1% | After the crash: p99 | Its slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|
+| `schedule` | Waiting | 0.14 | 0.57 | 1.9 | 5.2 | 0.23 | 0.39 | 1.9 | 0.35 |
+| `client` | Sending | 0.22 | 0.67 | 1.9 | 4.2 | 0.32 | 0.70 | 1.9 | 0.98 |
+| `admit` | Computing | 0.03 | 0.07 | 0.32 | 2.5 | 0.04 | 0.05 | 0.31 | 0.16 |
+| `propose` | Waiting | 0.70 | 1.3 | 2.0 | 5.0 | 0.71 | 0.99 | 2.1 | 1.2 |
+| `append` | Sending | 0.25 | 0.56 | 1.3 | 3.4 | 0.31 | 0.32 | 1.4 | 0.62 |
+| `disk_queue` | Disk | 0.07 | 0.18 | 0.35 | 1.4 | 0.08 | 0.08 | 0.35 | 0.06 |
+| `sync` | Disk | 0.55 | 0.89 | 1.8 | 5.1 | 0.61 | 0.69 | 1.8 | 0.81 |
+| `commit` | Sending | 0.20 | 0.47 | 1.6 | 3.7 | 0.26 | 0.32 | 1.6 | 0.64 |
+| `notify` | Sending | 0.29 | 1.0 | 2.5 | 6.8 | 0.43 | 0.68 | 2.6 | 0.97 |
+| `apply_queue` | Waiting | 0.02 | 0.17 | 1.5 | 6.0 | 0.09 | 0.52 | 1.8 | 2.4 |
+| `execute` | Computing | 0.14 | 0.30 | 1.1 | 3.1 | 0.18 | 0.37 | 1.1 | 2.1 |
+| `publish` | Computing | 0.19 | 0.91 | 2.3 | 6.4 | 0.34 | 0.91 | 2.5 | 1.4 |
+| `hold` | Waiting | 0.15 | 1.2 | 4.1 | 13.3 | 0.32 | 3.1 | 6.1 | 6.2 |
+| `send` | Sending | 0.30 | 0.56 | 2.1 | 5.4 | 0.34 | 1.0 | 1.9 | 0.90 |
+| `receive` | Sending | 0.30 | 1.7 | 3.9 | 9.9 | 0.52 | 2.6 | 4.2 | 4.1 |
+| `write` | Computing | 0.00 | 0.03 | 1.5 | 8.4 | 0.03 | 0.68 | 0.84 | 0.12 |
+| **Total** | | **4.9** | **7.5** | **11.3** | **24.6** | **4.8** | **13.4** | **15.8** | **23.1** |
+
+Each cell of the takeover is the median of the three crashes that the trace covers.
+
+| Step | Half | 90% | Last |
+|---|---|---|---|
+| The switches of a change with a fan-out above 1,000, steady | 5.1 / 7.7 | 6.7 / 10.7 | 8.2 / 14.6 |
+| The same after the crash | 5.4 / 12.5 | 7.4 / 16.1 | 8.7 / 23.5 |
+| The leader is given up | 1.8 | 2.5 | 2.5 |
+| A new one is known | 3.9 | 6.2 | 6.2 |
+| Its first commit is known | 6.9 | 8.0 | 8.0 |
+| The session has ended | 5.9 | 8.8 | 9.9 |
+| The new master has the `Hello` | 7.3 | 9.8 | 18.7 |
+| It has applied the `Acquire` | 12.9 | 18.5 | 22.0 |
+| The agent has verified the snapshot | 15.3 | 19.3 | 25.1 |
+
+The fastest 90% of the steady changes spent 2.2 sending, 1.3 waiting (0.7 for the previous batch), 0.7 on disk and 0.6 computing. Of the 32 cores, 11.8 ran user code, 7.2 the kernel and 2.3 its packet processing; 0.6 were idle with a disk write outstanding, and 7.9 were idle.
+
+| The slowest 1%, by their longest phase | `hold` | `receive` | Wide | Met a controller's collection | On the controller that had most |
+|---|---|---|---|---|---|
+| Steady, 68 changes | 27 | 15 | 37 | 3 | 24 |
+| After the crash, 101 | 50 | 29 | 19 | 26 | 30 |
+
+### What stands in the way without the convoy
+
+- **The steady tail is now more work, and no longer a wait:** over half of the slowest changes are wide. One to 2,400 switches takes about 100 of CPU time, at 30 µs per packet in a fleet and about 13 in a controller. With the 16 cores that other work leaves, that is 6, and two such changes often overlap. Profiles of both sides are flat.
+- **After a crash,** the takeover puts 30 to 45 changes above 12, of the 100 that the p99 allows, and the rest of the window [200 to 300](cheaper-takeover.md#the-verdict-no-longer-waits). A quarter of the slowest met a collection. The next steps are less garbage per change, and the combination that had 12.1 with [four controllers](cheaper-takeover.md#the-rest-of-the-window).
+- **The last sweep** follows the last `Hello`, which arrives 9 after it was sent. I did not isolate that wait.
