@@ -65,7 +65,7 @@ func (c *Client) ListPage(ctx context.Context, request *holdfastv1.ListRequest, 
 }
 
 // findPage returns nil unless some controller serves request. The only one with the listing's snapshot may be
-// stalled for a moment, so those that are not responsive are asked too: last, and for probeTimeout in all.
+// stalled for a moment, so those that are not responsive are asked too: last, and each for probeTimeout.
 func (c *Client) findPage(ctx context.Context, request *holdfastv1.ListRequest) *connect.Response[holdfastv1.ListResponse] {
 	var unresponsive []*endpoint
 	for _, target := range c.pool.getEndpoints() {
@@ -75,10 +75,11 @@ func (c *Client) findPage(ctx context.Context, request *holdfastv1.ListRequest) 
 			return page
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	for _, target := range unresponsive {
-		if page, err := newIntentStub(target).List(ctx, connect.NewRequest(request)); err == nil {
+		callContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		page, err := newIntentStub(target).List(callContext, connect.NewRequest(request))
+		cancel()
+		if err == nil {
 			return page
 		}
 	}

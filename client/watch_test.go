@@ -68,3 +68,22 @@ func TestListingWaitsBrieflyForTheOnlyControllerThatHasItsVersion(t *testing.T) 
 	_, err = apiClient.ListPage(t.Context(), &holdfastv1.ListRequest{Version: 7}, 0)
 	require.ErrorIs(t, err, client.ErrCompacted)
 }
+
+func TestSilentControllerLeavesTimeForTheHolderOfAListing(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	// The client asks them in the order of their addresses.
+	for holderIndex := range 2 {
+		cluster := startFakeCluster(t, 3)
+		apiClient, holder, silent := cluster.newClient(t, false), cluster.controllers[holderIndex], cluster.controllers[1-holderIndex]
+		cluster.controllers[2].setBehavior(failWithCode(connect.CodeOutOfRange))
+		holder.isPaused.Store(true)
+		silent.isPaused.Store(true)
+		time.AfterFunc(1200*time.Millisecond, func() { holder.isPaused.Store(false) })
+		time.Sleep(700 * time.Millisecond)
+		_, err := apiClient.ListPage(t.Context(), &holdfastv1.ListRequest{Version: 7}, 0)
+		silent.isPaused.Store(false)
+		require.NoError(t, err, "holder %d", holderIndex)
+	}
+}
