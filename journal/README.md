@@ -10,7 +10,9 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A large view enters a switch in slices](sliced-views.md)
 - [A public network whose size does not reach every switch](public-addresses.md)
 - [A region, and the loss of a zone](region.md)
+- [A takeover with less work](cheaper-takeover.md)
 - [A takeover without serial steps in the session server](concurrent-subscriptions.md)
+- [Admission sees masters that fall behind](master-lag.md)
 - [Admission that follows measured resources](work-conserving-admission.md)
 - [An audit record for every acknowledged write](audit-before-answer.md)
 - [An interface got the flows of a former port](interface-marks.md)
@@ -20,6 +22,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Bandwidth limits are OpenFlow meters](bandwidth-limits.md)
 - [Batching Apply calls](api-batching.md)
 - [Bounded reads, bodies and connections](bounded-reads.md)
+- [Cached streams that follow a write](cache-generations.md)
 - [Cascading replication](cascading-replication.md)
 - [Checker design](checker.md)
 - [Checking that tunnel packets leave the host](tunnel-routes.md)
@@ -74,6 +77,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Restart time](restart-time.md)
 - [Resuming without a leader, with any number of old disks](recovery-evidence.md)
 - [Room in the formats, without changing an entry or a flow](room-in-the-formats.md)
+- [Saturation: masters that lag because of their own work](saturation.md)
 - [Send at once](send-at-once.md)
 - [Sharing between tenants](sharing.md)
 - [Sharing the conntrack table](connection-limits.md)
@@ -84,6 +88,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [The agent's reader and writer](switch-writer.md)
 - [The benchmark's design](benchmark.md)
 - [The convergence simulation](convergence.md)
+- [The convoy at the session server's lock](lock-convoy.md)
 - [The cost of executing the log](log-execution.md)
 - [The differential test with real packets](differential-test.md)
 - [The egress budget](egress-budget.md)
@@ -103,6 +108,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [What the agent maintains besides flows, and how it reports the rest](switch-maintenance.md)
 - [Where the Open vSwitch fence lives](open-vswitch-fence.md)
 - [Who holds a gateway](gateway-election.md)
+- [Who owns a routed prefix](routed-cidrs.md)
 - [Workload shape](workload.md)
 - [Writes that follow the cost of a revalidation](paced-writes.md)
 - [Zones, and an agent that loses its master and its standby](zones.md)
@@ -110,6 +116,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 ## Measurements
 
 - [20,000 changes per second on one machine](high-rates.md)
+- [An independent check of the pipelined apply loop and the shared queues](check-of-pipelining-and-shared-queues.md)
 - [Costs of single components](component-costs.md)
 - [Fifty chaos seeds, and the one-hour soak](chaos-and-soak.md)
 - [Figures of earlier commits](earlier-figures.md)
@@ -121,6 +128,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Scaling to ten times Nalora](scaling.md)
 - [Separate machines, with the egress window and the relay tree](window-series.md)
 - [Tempest against the Neutron driver](neutron-tempest.md)
+- [Ten times Nalora](ten-times-nalora.md)
 - [The baseline commit](baseline.md)
 - [The release and this version on one machine](one-machine-series.md)
 - [What each failover lever gains](failover-levers.md)
