@@ -64,22 +64,24 @@ func (c *Client) ListPage(ctx context.Context, request *holdfastv1.ListRequest, 
 	return page.Msg, nil
 }
 
-// findPage returns nil unless some controller serves request. The only one with the listing's snapshot may be
-// stalled for a moment, so those that are not responsive are asked too: last, and each for probeTimeout.
+// findPage returns nil unless some controller serves request. The only one with the listing's snapshot may be stalled
+// for a moment, so those that are not responsive are asked too: last, and more briefly. Any other may stall during the call.
 func (c *Client) findPage(ctx context.Context, request *holdfastv1.ListRequest) *connect.Response[holdfastv1.ListResponse] {
+	requestPage := func(target *endpoint, timeout time.Duration) (*connect.Response[holdfastv1.ListResponse], error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return newIntentStub(target).List(ctx, connect.NewRequest(request))
+	}
 	var unresponsive []*endpoint
 	for _, target := range c.pool.getEndpoints() {
 		if !target.isResponsive() {
 			unresponsive = append(unresponsive, target)
-		} else if page, err := newIntentStub(target).List(ctx, connect.NewRequest(request)); err == nil {
+		} else if page, err := requestPage(target, connectTimeout); err == nil {
 			return page
 		}
 	}
 	for _, target := range unresponsive {
-		callContext, cancel := context.WithTimeout(ctx, probeTimeout)
-		page, err := newIntentStub(target).List(callContext, connect.NewRequest(request))
-		cancel()
-		if err == nil {
+		if page, err := requestPage(target, probeTimeout); err == nil {
 			return page
 		}
 	}
