@@ -16,6 +16,7 @@ Octavia and keepalived put a floating IP on an unbound port that only reserves a
 - While the former holder's agent is down, its switch still answers ARP for the floating IP.
 - Before the raise to feature version 5 it carries nothing, so waits and `verify` report it.
 - `trace` says unknown, because no controller knows the holder.
-- The differential test does not cover it, because none of its guests announces an address.
 
 **Tests.** `TestFloatingIPFollowsAVirtualIP`, on both datapaths, and `test_floating_ip_follows_a_virtual_ip` of the Neutron driver.
+
+**One announcement that had no effect.** The differential test moves each virtual IP three times within a few seconds. In one run on the kernel datapath, on a busy host, the third move did not complete within 60 s. Its guests announced once and answer no probe, so nothing could repair a lost announcement, or a late one of the former holder. Which of those happened is not known, and 18 runs on the userspace datapath passed. The test's guests now repeat the announcement after 5 s.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -74,10 +75,13 @@ func (s *site) claimVirtualIP(holder vif, mac string, floatingIP netip.Addr) err
 	request := packet{kind: kindARP, sourceMAC: getMAC(uplinkGateway), destinationMAC: "ff:ff:ff:ff:ff:ff",
 		tuple: tuple{client: netip.AddrPortFrom(uplinkGateway, 0), server: netip.AddrPortFrom(floatingIP, 0)}}
 	expectedReply := encodeARP(2, request.sourceMAC, getFloatingMAC(floatingIP), request.server, request.sourceMAC, request.client)
-	if err := s.fabric.sendPacket(holder, claim); err != nil {
-		return err
-	}
+	// This guest answers no probe, by which the agents repair a lost announcement. It repeats its own instead, as keepalived does.
+	const repeatInterval = 5 * time.Second
+	var lastClaim time.Time
 	return cluster.WaitUntil(s.ctx, func() (result error) {
+		if time.Since(lastClaim) >= repeatInterval {
+			lastClaim, result = time.Now(), s.fabric.sendPacket(holder, claim)
+		}
 		for hostIndex := range hostCount {
 			uplink, hasAnswered := vif{hostIndex, uplinkIndex}, false
 			result = errors.Join(result, s.fabric.sendPacket(uplink, request))
