@@ -73,7 +73,7 @@ func TestSilentControllerLeavesTimeForTheHolderOfAListing(t *testing.T) {
 	if virtualtime.Delegate(t) {
 		return
 	}
-	// The client asks them in the order of their addresses.
+	// The silent one precedes the holder in one of these.
 	for holderIndex := range 2 {
 		cluster := startFakeCluster(t, 3)
 		apiClient, holder, silent := cluster.newClient(t, false), cluster.controllers[holderIndex], cluster.controllers[1-holderIndex]

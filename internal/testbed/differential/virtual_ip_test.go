@@ -46,7 +46,7 @@ func (r *run) checkVirtualIPs() {
 		for tenantIndex, tenant := range tenants {
 			holder := candidates[tenant][step]
 			w.holders[tenant] = w.bindings[holder]
-			require.NoError(r.t, r.site.claimVirtualIP(holder, w.findBoundPort(holder).Mac, floatingAddresses[tenantIndex]))
+			require.NoError(r.t, r.site.claimVirtualIP(holder, w.findBoundPort(holder).Mac, floatingAddresses[tenantIndex], step > 0))
 		}
 		require.NoError(r.t, r.site.fabric.waitForRevalidation())
 		var inbound, replies []probe
@@ -68,20 +68,19 @@ func (r *run) checkVirtualIPs() {
 }
 
 // claimVirtualIP announces virtualAddress from holder, whose port has mac, until only that hypervisor answers ARP for floatingIP.
-func (s *site) claimVirtualIP(holder vif, mac string, floatingIP netip.Addr) error {
+func (s *site) claimVirtualIP(holder vif, mac string, floatingIP netip.Addr, hasFormerHolder bool) error {
 	s.renewContext()
 	claimed, buffer := netip.AddrPortFrom(virtualAddress, 0), make([]byte, 2000)
 	claim := packet{kind: kindARP, sourceMAC: mac, destinationMAC: "ff:ff:ff:ff:ff:ff", tuple: tuple{client: claimed, server: claimed}}
 	request := packet{kind: kindARP, sourceMAC: getMAC(uplinkGateway), destinationMAC: "ff:ff:ff:ff:ff:ff",
 		tuple: tuple{client: netip.AddrPortFrom(uplinkGateway, 0), server: netip.AddrPortFrom(floatingIP, 0)}}
 	expectedReply := encodeARP(2, request.sourceMAC, getFloatingMAC(floatingIP), request.server, request.sourceMAC, request.client)
-	// This guest answers no probe, by which the agents repair a lost announcement. It repeats its own instead, as keepalived does.
-	const repeatInterval = 5 * time.Second
-	var lastClaim time.Time
+	if err := s.fabric.sendPacket(holder, claim); err != nil {
+		return err
+	}
+	claimedAt := time.Now()
 	return cluster.WaitUntil(s.ctx, func() (result error) {
-		if time.Since(lastClaim) >= repeatInterval {
-			lastClaim, result = time.Now(), s.fabric.sendPacket(holder, claim)
-		}
+		answerCount := 0
 		for hostIndex := range hostCount {
 			uplink, hasAnswered := vif{hostIndex, uplinkIndex}, false
 			result = errors.Join(result, s.fabric.sendPacket(uplink, request))
@@ -90,9 +89,17 @@ func (s *site) claimVirtualIP(holder vif, mac string, floatingIP netip.Addr) err
 				hasAnswered = hasAnswered || bytes.HasPrefix(buffer[:size], expectedReply)
 				s.fabric.resolveUplinkGateway(uplink, buffer[:size])
 			}
+			if hasAnswered {
+				answerCount++
+			}
 			if hasAnswered != (hostIndex == holder.hostIndex) {
 				result = errors.Join(result, fmt.Errorf("hv-%d answers for %s: %t, and its holder is %s", hostIndex, floatingIP, hasAnswered, holder))
 			}
+		}
+		// The former holder has received the claim, and the new one has dropped it. This guest answers no probe, which would repair
+		// that. Remove this with the bug of TestAnswerThatCrossesAClaimDoesNotDisplaceTheLocalHolder.
+		if hasFormerHolder && answerCount == 0 && time.Since(claimedAt) > 5*time.Second {
+			hasFormerHolder, result = false, errors.Join(result, s.fabric.sendPacket(holder, claim))
 		}
 		return result
 	})
