@@ -86,10 +86,11 @@ func listIncrements(t *testing.T, member *testMember) []string {
 	return paths
 }
 
-// newClusterWithIncrements returns a stopped member with one checkpoint, and increments for about 100 later commands.
+// newClusterWithIncrements returns a stopped member with one checkpoint, and increments for about 100 later commands, all of which its log confirms.
 func newClusterWithIncrements(t *testing.T, isFeatureVersion5 bool) (*testCluster, *testMember) {
+	const incrementApplyDuration = 10 * time.Millisecond
 	c := newTestCluster(t, 1, func(config *Config) {
-		config.CheckpointLogBytes, config.IncrementApplyDuration = 20_000, 10*time.Millisecond
+		config.CheckpointLogBytes, config.IncrementApplyDuration = 20_000, incrementApplyDuration
 		config.IsFeatureVersion5 = func() bool { return isFeatureVersion5 }
 	})
 	member := c.members[0]
@@ -100,6 +101,13 @@ func newClusterWithIncrements(t *testing.T, isFeatureVersion5 bool) (*testCluste
 	c.propose(member, 100)
 	member.stop()
 	member.config.CheckpointLogBytes = 1 << 30
+
+	// The log stores an entry's commit with the next entry, so a start discards an increment that ends at the last one.
+	member.config.IncrementApplyDuration = time.Hour
+	startIncremental(member)
+	c.propose(member, 2)
+	member.stop()
+	member.config.IncrementApplyDuration = incrementApplyDuration
 	return c, member
 }
 
