@@ -37,8 +37,20 @@ test_flags=(-count 1 -timeout 80m -p $(((core_count + 1) / 2)) "$@")
 run_command() {
   local name=$1 start=$SECONDS
   shift
-  "$@" || touch "$work_directory/failed"
+  "$@" | tee "$work_directory/$name.log" || mv "$work_directory/$name.log" "$work_directory/$name.failed"
   echo "test.sh: $name took $((SECONDS - start)) s, and ended at $SECONDS s" >&2
+}
+
+# report_failures repeats the failed assertions without the daemons' logs around them, and fails if a stage has failed.
+report_failures() {
+  local output exit_code=0
+  for output in "$work_directory"/*.failed; do
+    [ -e "$output" ] || continue
+    echo "test.sh: $(basename "$output" .failed) failed:"
+    grep -E '^ *--- FAIL|^(FAIL|panic:|E  )|Error Trace:|(Error|Messages|expected|actual) *:' "$output" | cut -c 1-300 || true
+    exit_code=1
+  done >&2
+  return $exit_code
 }
 
 run_stage() {
@@ -107,4 +119,4 @@ start_in_background lower_priority run_race_stage "the computations" "${computat
 start_in_background lower_priority run_race_stage "the tests with synctest" -cpu 1 "${synctest_packages[@]}"
 (run_main_stages) # In a subshell, wait ignores the stages above.
 wait
-[ ! -e "$work_directory/failed" ]
+report_failures
