@@ -112,7 +112,7 @@ func (c *Controller) Kill() { c.announceExit().Kill() }
 // Stop sends SIGTERM and waits for the exit. It fails unless the exit code is 0.
 func (c *Controller) Stop(ctx context.Context) error { return c.announceExit().Stop(ctx, stopTimeout) }
 
-// Pause sends SIGSTOP.
+// Pause sends SIGSTOP and waits for the stop.
 func (c *Controller) Pause() { c.GetProcess().Pause() }
 
 // Resume sends SIGCONT.

@@ -279,10 +279,10 @@ func (i *Injector) applyAction(ctx context.Context, action Action, controller *c
 		// A machine is restored by a reboot, so no runtime record gives the old disk away.
 		return controller.Start, errors.Join(controller.PowerOff(), controller.RestoreDisk())
 	case PowerOff:
-		controller.Pause()
+		controller.GetProcess().StartPause()
 		return func() error { return errors.Join(controller.PowerOff(), controller.Start()) }, nil
 	case Pause:
-		controller.Pause()
+		controller.GetProcess().StartPause()
 		heal = controller.Resume
 	case Isolate:
 		heal = i.cluster.Isolate(controller)

@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -130,8 +132,28 @@ func (p *Process) GetExitError() error {
 	return fmt.Errorf("process %d ended (%w); from %s:\n%s", p.GetPID(), cmp.Or(p.waitErr, errors.New("exit status 0")), p.logFile, tail)
 }
 
-// Pause sends SIGSTOP.
-func (p *Process) Pause() { p.program.Signal(syscall.SIGSTOP) }
+// StartPause sends SIGSTOP. The kernel gives it to one thread, and the others
+// run on for as long as that one waits for a CPU or a disk.
+func (p *Process) StartPause() { p.program.Signal(syscall.SIGSTOP) }
+
+// Pause is StartPause, and returns once the process has stopped or exited.
+func (p *Process) Pause() {
+	// pauseTimeout ends the wait if a concurrent Resume has discarded the signal.
+	const pauseTimeout = 30 * time.Second
+	p.StartPause()
+	for deadline := time.Now().Add(pauseTimeout); p.IsRunning() && !p.hasStoppedThread() && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Microsecond)
+	}
+}
+
+// hasStoppedThread reports whether a thread has taken SIGSTOP, which stops all others before their next system call returns.
+func (p *Process) hasStoppedThread() bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.GetPID())) // The pattern is valid.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		status, _ := os.ReadFile(path) // It fails only if the thread has exited.
+		return bytes.Contains(status, []byte("\nState:\tT"))
+	})
+}
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() { p.program.Signal(syscall.SIGCONT) }

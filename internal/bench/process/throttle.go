@@ -29,7 +29,7 @@ func (p *Process) Throttle(ctx context.Context, cores float64) error {
 	initial, err := p.GetCPUTime()
 	for used := initial; err == nil && ctx.Err() == nil; used, err = p.GetCPUTime() {
 		if excess := time.Duration(float64(used-initial)/cores) - time.Since(start); excess > 0 {
-			p.Pause()
+			p.StartPause()
 			_ = wait.Sleep(ctx, excess)
 			p.Resume()
 		}

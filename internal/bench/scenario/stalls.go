@@ -20,13 +20,13 @@ const (
 )
 
 type pausable interface {
-	Pause()
+	StartPause()
 	Resume()
 }
 
 func stallProcess(target pausable, duration time.Duration) fault.Event {
 	stall := fault.Event{Action: fault.Pause, Start: time.Now()}
-	target.Pause()
+	target.StartPause()
 	time.Sleep(duration)
 	target.Resume()
 	stall.End = time.Now()
@@ -35,7 +35,7 @@ func stallProcess(target pausable, duration time.Duration) fault.Event {
 
 func (e *Environment) stallController(controller *cluster.Controller, duration time.Duration) fault.Event {
 	wasLeader := e.Injector.IsLeader(controller)
-	stall := stallProcess(controller, duration)
+	stall := stallProcess(controller.GetProcess(), duration)
 	stall.Controller, stall.WasLeader = controller.Name, wasLeader
 	return stall
 }
