@@ -14,6 +14,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/loghistory"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
@@ -93,6 +94,21 @@ func (f *fixture) writePort() (id string, writeCount uint64) {
 	return "port-100", f.countSwitchWrites()
 }
 
+// waitForReceipt returns once an agent has a receipt for the version of port. It follows the change, with a heartbeat.
+func (f *fixture) waitForReceipt(stateDirectory, port string) {
+	f.t.Helper()
+	version := mustCall(f, f.client.Intent().Get, &holdfastv1.GetRequest{Kind: "port", Id: port}).Resource.Version
+	f.waitUntil(func() error {
+		paths, _ := filepath.Glob(filepath.Join(stateDirectory, "*", "receipt")) // The pattern is valid.
+		for _, path := range paths {
+			if content, _ := os.ReadFile(path); len(content) > 8 && loghistory.GetReceiptVersion(content[8:]) >= version {
+				return nil
+			}
+		}
+		return fmt.Errorf("no agent has a receipt for version %d", version)
+	})
+}
+
 // requireUnchangedSwitches checks that the switches follow the cluster again, without a write or an adoption.
 func (f *fixture) requireUnchangedSwitches(writeCount uint64) {
 	f.t.Helper()
@@ -107,7 +123,8 @@ func (f *fixture) runResume() error {
 func TestFormerSingleVoterCatchesUpAfterARestore(t *testing.T) {
 	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 1})
-	f.startFleet(3)
+	stateDirectory := t.TempDir()
+	f.startFleet(3, "--state-directory", stateDirectory)
 	first := f.Controllers[0]
 	f.powerOff(first)
 	restoreDisk := f.copyDirectory(first.DataDirectory)
@@ -133,6 +150,7 @@ func TestFormerSingleVoterCatchesUpAfterARestore(t *testing.T) {
 
 	// With the other controllers down, only the agents show that the disk is old.
 	f.requireUnchangedSwitches(writeCount)
+	f.waitForReceipt(stateDirectory, port)
 	f.powerOff(append(others, first)...)
 	restoreDisk()
 	f.startControllers(first)
@@ -147,7 +165,8 @@ func TestFormerSingleVoterCatchesUpAfterARestore(t *testing.T) {
 // is 2, controller 1. Those stay down. The first oldCount get their old directories back.
 func (f *fixture) loseWriteFromOldDisks(oldCount int, restoresRuntimeDirectory bool) (port string, writeCount uint64) {
 	f.t.Helper()
-	f.startFleet(fleetSize)
+	stateDirectory := f.t.TempDir()
+	f.startFleet(fleetSize, "--state-directory", stateDirectory)
 	var restores []func()
 	for _, controller := range f.Controllers[:oldCount] {
 		controller.Kill()
@@ -161,6 +180,9 @@ func (f *fixture) loseWriteFromOldDisks(oldCount int, restoresRuntimeDirectory b
 	f.Controllers[3].Kill()
 	f.Controllers[4].Kill()
 	port, writeCount = f.writePort()
+	if oldCount == 2 {
+		f.waitForReceipt(stateDirectory, port) // Only a receipt refutes the operator's assertion.
+	}
 	f.powerOff(f.Controllers[:3]...)
 	for _, restore := range restores {
 		restore()
