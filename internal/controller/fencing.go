@@ -22,9 +22,9 @@ import (
 // A maintenance call is checked and proposed under one consensus.Precondition. See journal/delayed-maintenance-call.md.
 
 const (
-	// maxRepeatedAttemptDuration is the longest attempt that a controller repeats by itself after a conflict.
-	// A longer one may have spanned a pause, during which its caller has left unnoticed.
-	maxRepeatedAttemptDuration = time.Second
+	// maxFenceAdvanceDelay is the longest time from the start of an attempt after which a controller still takes a later fence by itself.
+	// A longer one may have spanned a pause of the host or a partition, during which the caller has left unnoticed.
+	maxFenceAdvanceDelay = time.Second
 	// maxConflictBackoff bounds the random pause between attempts.
 	maxConflictBackoff = 20 * time.Millisecond
 )
@@ -75,15 +75,14 @@ func (c *controller) fenceCalls(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			return nil, err
 		}
-		hasEffect := false
+		hasEffect, attempt := false, c.startAttempt()
 		for deadline := time.Now().Add(commit.Timeout); ; {
-			startedAt := time.Now()
-			index, err := c.readFenceIndex(ctx)
+			index, err := c.chooseFenceIndex(ctx, callerFence, attempt)
 			if err != nil {
 				c.auditCall(ctx, path.Base(request.Spec().Procedure), err)
 				return nil, err
 			}
-			fenced, fence := consensus.WithPrecondition(ctx, min(callerFence, index), writtenKeys, []string{getIdentityKey(apiserver.GetCaller(ctx).Text)})
+			fenced, fence := consensus.WithPrecondition(ctx, index, writtenKeys, []string{getIdentityKey(apiserver.GetCaller(ctx).Text)})
 			response, err := next(fenced, request)
 			if err == nil && !fence.IsAdvanced() {
 				err = c.commitFence(fenced) // A call that has found nothing to change must exclude earlier ones too.
@@ -92,7 +91,9 @@ func (c *controller) fenceCalls(next connect.UnaryFunc) connect.UnaryFunc {
 				return response, nil
 			}
 			hasEffect = hasEffect || fence.IsAdvanced() // The handlers with several proposals continue where they ended.
-			isRepeatable := callerFence == noCallerFence && time.Since(startedAt) < maxRepeatedAttemptDuration && time.Now().Before(deadline)
+			previous := attempt
+			attempt = c.startAttempt() // Before the check, so that a pause after it counts towards the next attempt.
+			isRepeatable := callerFence == noCallerFence && previous.isRecent() && time.Now().Before(deadline)
 			if apiserver.GetOutcome(err) == apiserver.ReasonConflict && isRepeatable && wait.Sleep(ctx, rand.N(maxConflictBackoff)) == nil {
 				continue
 			}
@@ -114,6 +115,41 @@ func parseFenceHeader(value string) (uint64, error) {
 	index, err := strconv.ParseUint(value, 10, 63)
 	if err != nil {
 		return 0, newError(connect.CodeInvalidArgument, "header %s is %q, expected a commit_index", holdfastv1.FenceHeader, value)
+	}
+	return index, nil
+}
+
+// fencedAttempt is the start of one attempt of a call.
+type fencedAttempt struct {
+	// appliedIndex is that of the local replica at startedAt, or 0 if reading it was delayed.
+	appliedIndex uint64
+	startedAt    time.Time
+}
+
+func (c *controller) startAttempt() fencedAttempt {
+	attempt := fencedAttempt{startedAt: time.Now()}
+	if index := c.machine.GetHypervisorSnapshot().GetVersion(); attempt.isRecent() {
+		attempt.appliedIndex = index
+	}
+	return attempt
+}
+
+func (a fencedAttempt) isRecent() bool { return time.Since(a.startedAt) < maxFenceAdvanceDelay }
+
+// chooseFenceIndex returns the fence of attempt. The current index can include calls that were made after this one,
+// so it is the fence only if the caller still waits after it was read.
+func (c *controller) chooseFenceIndex(ctx context.Context, callerFence uint64, attempt fencedAttempt) (uint64, error) {
+	index, err := c.readFenceIndex(ctx)
+	if err != nil || callerFence != noCallerFence {
+		return min(callerFence, index), err
+	}
+	if !attempt.isRecent() {
+		index = min(index, attempt.appliedIndex)
+	}
+	ctx, cancel := context.WithTimeout(ctx, commit.Timeout)
+	defer cancel()
+	if err := apiserver.CheckCancellation(ctx); err != nil {
+		return 0, apiserver.ConvertError(err)
 	}
 	return index, nil
 }

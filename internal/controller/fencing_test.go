@@ -133,6 +133,26 @@ func TestMaintenanceCallOnAnotherObjectIsNoConflict(t *testing.T) {
 	mustCall(f, slow.Adopt, &holdfastv1.AdoptRequest{})
 }
 
+// The caller stays connected, as it seems to while its cancellation is delayed too.
+func TestSlowReadOfAFenceDoesNotUndoALaterMaintenanceCall(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true})
+	leader, followers := f.findRoles()
+	slow, fast := f.dialQuotas(followers[0]), f.dialQuotas(leader)
+	mustCall(f, slow.SetQuota, newQuotaRequest("acme", 50))
+	unblock := f.BlockOutbound(followers[0])
+	errs := make(chan error, 1)
+	go func() { errs <- getCallError(f, slow.SetQuota, newQuotaRequest("acme", 100)) }()
+	time.Sleep(100 * time.Millisecond)
+	mustCall(f, fast.SetQuota, newQuotaRequest("acme", 200))
+	time.Sleep(time.Second)
+	unblock()
+	f.requireOutcome(<-errs, "conflict")
+	require.EqualValues(t, 200, f.getResourceQuota(fast, "acme"))
+}
+
 func TestResumedLeaderDoesNotUndoALaterMaintenanceCall(t *testing.T) {
 	clustertest.RunInParallel(t)
 	f := startFixture(t, cluster.Options{VoterCount: 3})

@@ -18,6 +18,8 @@ type call struct {
 	procedure string
 	route     route
 	transport *pacedConn
+	// isMultiplexed is set for HTTP/2.
+	isMultiplexed bool
 	// requestShare is of route.Pool, and responseShare of Server.responsePool.
 	requestShare, responseShare *Reservation
 	// leaveDecodeGate is nil unless the call is in one of Server.decodeGates.

@@ -88,6 +88,8 @@ type pacedConn struct {
 	callCount atomic.Int64
 	// readWait is the time.Duration that counts towards maxReadWait. exemptionEnd is one since pacer.startedAt.
 	readWait, exemptionEnd atomic.Int64
+	// processedBytes is readBytes at the start of the last Read. TLS and HTTP/2 read only when they have processed every complete frame.
+	readBytes, processedBytes atomic.Uint64
 }
 
 // NetConn returns the wrapped connection.
@@ -104,10 +106,12 @@ func (c *pacedConn) isPaced() bool {
 
 // Read waits after the bytes have arrived, so an idle connection takes no turn.
 func (c *pacedConn) Read(buffer []byte) (int, error) {
+	c.processedBytes.Store(c.readBytes.Load())
 	if c.isReadPaced() {
 		buffer = buffer[:min(len(buffer), pacedReadBytes)]
 	}
 	count, err := c.Conn.Read(buffer)
+	c.readBytes.Add(uint64(count))
 	if c.isReadPaced() {
 		startedAt := time.Now()
 		c.pacer.waitForTurn(time.After(maxReadWait - time.Duration(c.readWait.Load())))

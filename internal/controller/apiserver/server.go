@@ -204,7 +204,8 @@ func (s *Server) serveCall(response http.ResponseWriter, request *http.Request) 
 	}
 	c := &call{
 		server: s, caller: caller, procedure: procedure, route: route, controller: http.NewResponseController(response),
-		transport: origin.transport, requestShare: share, responseShare: &Reservation{pool: &s.responsePool, caller: caller.Text},
+		transport: origin.transport, isMultiplexed: request.ProtoMajor > 1,
+		requestShare: share, responseShare: &Reservation{pool: &s.responsePool, caller: caller.Text},
 	}
 	defer c.finish()
 	route.Pool.paceCall()
@@ -228,7 +229,7 @@ func (s *Server) serveCall(response http.ResponseWriter, request *http.Request) 
 		s.config.Handler.ServeHTTP(writer, request)
 	}
 	// After this function, nothing would count a call that waits for its client. HTTP/1 has one call per connection.
-	if writer.needsFlush && request.ProtoMajor > 1 {
+	if writer.needsFlush && c.isMultiplexed {
 		writer.Flush()
 	}
 }
