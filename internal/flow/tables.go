@@ -128,7 +128,7 @@ var tableDescriptions = map[Table]tableDescription{
 	TableGatewayInbound:  {"gateway: inbound", "the hypervisor does not hold the gateway or the virtual IP, or the packet is not for its IP"},
 	TableGatewayRouting:  {"gateway: routing", "the packet is no reply to a connection through the gateway, or its source is in a CIDR of the router"},
 	TableGatewayClaim:    {"gateway: claim", "the hypervisor holds the gateway itself, or does not know it"},
-	TableGatewaySource:   {"gateway: source", "the source is outside the router's CIDRs, and the provider network does not trust its tenant"},
+	TableGatewaySource:   {"gateway: source", "the source is outside the router's CIDRs, and the provider network does not trust its tenants by name"},
 
 	TableDetachedCIDR: {"detached CIDR", "the source is in a CIDR that overlaps another network of the router, and so reaches only that CIDR"},
 }

@@ -56,9 +56,13 @@ func (m model) mayNameGroup(tenant, id string) bool {
 	return group.GetTenant() == tenant || group.GetShared()
 }
 
-func (m model) isTrusted(tenant, id string) bool {
+func (m model) isTrustedByName(tenant, id string) bool {
 	network := m["network/"+id].GetNetwork()
-	return network.GetTenant() == tenant || slices.Contains(network.GetTrustedTenants(), tenant) || slices.Contains(network.GetTrustedTenants(), "*")
+	return network.GetTenant() == tenant || slices.Contains(network.GetTrustedTenants(), tenant)
+}
+
+func (m model) isTrusted(tenant, id string) bool {
+	return m.isTrustedByName(tenant, id) || m.isTrustedByName("*", id)
 }
 
 func (m model) isProvider(network string) bool {
@@ -226,7 +230,7 @@ func (m model) isValid() bool {
 			}
 			gateway := kind.Router.Gateway
 			for _, cidr := range m.listRoutedCIDRs(kind.Router) {
-				isTrusted := m.isTrusted(tenant, gateway.Network)
+				isTrusted := m.isTrustedByName(tenant, gateway.Network)
 				check(isTrusted || !overlapsAny(cidr, getCIDRs(gateway.Network)...))
 				for _, resource := range m {
 					if other := resource.GetRouter(); other.GetGateway().GetNetwork() == gateway.Network && other.Tenant != tenant {

@@ -58,6 +58,38 @@ func TestRoutedCIDRHasOneTenant(t *testing.T) {
 	require.ErrorContains(t, putResources(state, public), `trusted_tenants "red": conflicts with router "blue"`)
 }
 
+func TestAnyTenantLiftsNoCheckOfRoutedCIDRs(t *testing.T) {
+	state, public := newServiceState(t, intent.FeatureVersion5), newProviderNetwork("public", 0)
+	public.Cidrs, public.Shared, public.TrustedTenants = []string{"198.51.100.0/24", "2001:db8:100::/64"}, true, []string{intent.AnyTenant}
+	redNetwork, redRouter := newRoutedTenant("red", "2001:db8:1::/64", 5)
+	require.NoError(t, putResources(state, public, redNetwork, redRouter))
+	require.False(t, state.Peek().FindResource(intent.KindRouter, "red").(*intent.Router).Gateway.IsTrusted)
+	blueNetwork, blueRouter := newRoutedTenant("blue", "2001:db8:100::/56", 6)
+	require.ErrorContains(t, putResources(state, blueNetwork, blueRouter), `of the provider network "public"`)
+	blueNetwork, blueRouter = newRoutedTenant("blue", "2001:db8:1::/64", 6)
+	require.ErrorContains(t, putResources(state, blueNetwork, blueRouter), `router "red" of another tenant`)
+
+	public.TrustedTenants = []string{intent.AnyTenant, "blue", "red"}
+	require.NoError(t, putResources(state, public, blueNetwork, blueRouter))
+	public.TrustedTenants = []string{intent.AnyTenant}
+	require.ErrorContains(t, putResources(state, public), `trusted_tenants "*": conflicts with router`)
+}
+
+func TestTrustedRouterChecksTheSourcesOfAnUntrustedTenantsNetwork(t *testing.T) {
+	state, public := newServiceState(t, intent.FeatureVersion5), newProviderNetwork("public", 0)
+	public.Cidrs, public.Shared, public.TrustedTenants = []string{"198.51.100.0/24", "2001:db8:100::/64"}, true, []string{"red"}
+	network, router := newRoutedTenant("red", "2001:db8:1::/64", 5)
+	assertTrustAfterPut := func(expected bool, resources ...any) {
+		require.NoError(t, putResources(state, resources...))
+		require.Equal(t, expected, state.Peek().FindResource(intent.KindRouter, "red").(*intent.Router).Gateway.IsTrusted)
+	}
+	assertTrustAfterPut(true, public, network, router)
+	network.Tenant, network.Shared, network.TrustedTenants = "blue", true, []string{"red"}
+	assertTrustAfterPut(false, network)
+	public.TrustedTenants = []string{"blue", "red"}
+	assertTrustAfterPut(true, public)
+}
+
 func TestRouterLeavesOutAnOverlappingCIDRWithoutAnInterface(t *testing.T) {
 	router := &holdfastv1.Router{Id: "router", Tenant: "t", Interfaces: []*holdfastv1.RouterInterface{
 		{Network: "a", Ip: "10.0.2.1", Mac: "02:00:00:00:01:01"}, {Network: "b", Ip: "10.0.1.1", Mac: "02:00:00:00:01:01"},

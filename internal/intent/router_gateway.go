@@ -20,7 +20,7 @@ type Gateway struct {
 	IP             entry.IP
 	IsIPv6Only     bool
 	IsSNATDisabled bool
-	// IsTrusted says that the network trusts the router's tenant.
+	// IsTrusted lets a packet leave untranslated from any source: see mayPassAnySource.
 	IsTrusted bool
 	// ipv6 has at most one address.
 	ipv6 IPv6List[entry.IPv6]
@@ -231,7 +231,7 @@ func (t *transaction) addGateway(router *Router, current *operation) (*Network, 
 		}
 		t.putKey(tableHypervisorGateways, newNameKey(gateway.Candidates[i].Hypervisor, router.ID), nil)
 	}
-	gateway.NetworkTenant, gateway.IsTrusted = network.Tenant, t.isTrusted(network, router.Tenant)
+	gateway.NetworkTenant, gateway.IsTrusted = network.Tenant, t.mayPassAnySource(network, router)
 	t.putRoutedCIDRs(router)
 	gateway.recordHistory(getGateway(current.Old), t.version)
 	gateway.selectMTUs(network.GetLinkMTU(), current.references[:len(router.Interfaces)])

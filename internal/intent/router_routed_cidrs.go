@@ -12,7 +12,19 @@ import (
 )
 
 // The routed CIDRs of a router are those that its gateway does not translate. They are addresses of the provider network's
-// physical side, so each has one tenant there, and none is the provider's own, unless that network trusts the tenants involved.
+// physical side, so each has one tenant there, and none is the provider's own, unless that network trusts the tenants involved by name.
+
+// mayRouteAnySource reports whether the tenant with that number is exempt from those rules in provider.
+// AnyTenant exempts none, because a network that admits all tenants is the one that needs the rules.
+func (s *Snapshot) mayRouteAnySource(provider *Network, tenant uint32) bool {
+	return tenant == provider.Tenant || len(provider.TrustedTenants) > 0 && slices.Contains(provider.TrustedTenants, s.GetTenantName(tenant))
+}
+
+// mayPassAnySource reports whether the exemption covers the tenants of router and of all its networks, whose guests choose the sources.
+func (s *Snapshot) mayPassAnySource(provider *Network, router *Router) bool {
+	return s.mayRouteAnySource(provider, router.Tenant) &&
+		!slices.ContainsFunc(router.NetworkTenants, func(tenant uint32) bool { return !s.mayRouteAnySource(provider, tenant) })
+}
 
 // scanRoutedCIDRs iterates over the routed CIDRs of r, each with the number of its network.
 func (r *Router) scanRoutedCIDRs(yield func(netip.Prefix, uint32) bool) {
@@ -76,10 +88,8 @@ func (t *transaction) checkRoutedCIDRs(router *Router) *Error {
 	}
 	const lookupsPerWork = 8
 	provider := t.FindNetwork(router.Gateway.Network)
-	providerCIDRs, isTrusted := mergeFamilies(convertItems(provider.CIDRs, entry.Prefix.Prefix), &provider.GetIPv6().CIDRs, entry.IPv6Prefix.Prefix), router.Gateway.IsTrusted
-	if slices.Contains(provider.TrustedTenants, AnyTenant) {
-		return nil
-	}
+	providerCIDRs := mergeFamilies(convertItems(provider.CIDRs, entry.Prefix.Prefix), &provider.GetIPv6().CIDRs, entry.IPv6Prefix.Prefix)
+	isTrusted := t.mayRouteAnySource(provider, router.Tenant)
 	for cidr, network := range router.scanRoutedCIDRs {
 		newOverlapError := func(format string, arguments ...any) *Error {
 			return newConflict(router.getNetworkField(network), t.GetID(KindNetwork, network), "the gateway would route its cidr %s without translation, but that overlaps "+format, append([]any{cidr}, arguments...)...)
@@ -89,7 +99,7 @@ func (t *transaction) checkRoutedCIDRs(router *Router) *Error {
 		}
 		work := cidr.Bits() / lookupsPerWork
 		for other := range t.scanOverlappingCIDRs(provider.Number, cidr) {
-			if work++; other.tenant != router.Tenant && (!isTrusted || !t.isTrusted(provider, other.tenant)) {
+			if work++; other.tenant != router.Tenant && (!isTrusted || !t.mayRouteAnySource(provider, other.tenant)) {
 				return newOverlapError("%s, which router %q of another tenant routes to network %q", other.cidr, other.routerID, provider.ID)
 			}
 		}
@@ -110,7 +120,7 @@ func (t *transaction) checkNetworkRoutedCIDRs(network, old *Network, source *hol
 		changedField, value = "cidrs", strings.Join(source.Cidrs, ", ")
 	case network.Tenant != old.Tenant:
 		changedField, value = "tenant", source.Tenant
-	case network.withdrawsTrust(old):
+	case !slices.Equal(network.TrustedTenants, old.TrustedTenants):
 		changedField, value = "trusted_tenants", strings.Join(source.TrustedTenants, ", ")
 	default:
 		return nil

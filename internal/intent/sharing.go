@@ -30,7 +30,7 @@ func (p *parser) parseTrustedTenants(source *holdfastv1.Network, network *Networ
 	}
 }
 
-// isTrusted reports whether the tenant with that number may do in network what its own tenant may.
+// isTrusted reports whether the tenant with that number may use the addresses of network as its own tenant may.
 func (s *Snapshot) isTrusted(network *Network, tenant uint32) bool {
 	return tenant == network.Tenant || len(network.TrustedTenants) > 0 &&
 		(slices.Contains(network.TrustedTenants, AnyTenant) || slices.Contains(network.TrustedTenants, s.GetTenantName(tenant)))
