@@ -16,7 +16,7 @@ from neutron_lib.db import api as db_api
 from sqlalchemy.engine import Connection
 from sqlalchemy.orm import Session
 
-from holdfast_neutron import change_queue, reader, tables, validation
+from holdfast_neutron import change_queue, reader, routed_prefixes, tables, validation
 from holdfast_neutron.errors import OutageError
 from holdfast_neutron.kinds import (
     FLOATING_IP,
@@ -92,6 +92,8 @@ class TransactionChanges:
     # The addresses of the deleted pairs, whose floating IPs may have lost their last port.
     released_addresses: set[str] = field(default_factory=set)
     deleted_port_network_ids: set[str] = field(default_factory=set)
+    # The network_id and ip_version of each.
+    created_subnets: set[tuple[str, int]] = field(default_factory=set)
 
 
 def install_hooks() -> None:
@@ -125,6 +127,8 @@ def record_flushed_rows(session: Session, _flush_context: Any) -> None:
         record_row(row, source, key)
         if source.id_column == "id":
             get_changes(session).created.add(key)
+        elif row.__table__ is reader.subnets:
+            get_changes(session).created_subnets.add((row.network_id, row.ip_version))
     for row, source, key in iterate_tracked_rows(session.deleted):
         record_row(row, source, key, is_deleted=True)
         if source.id_column == "id":
@@ -169,6 +173,8 @@ def submit_changes(session: Session) -> None:
         connection.execute(reader.ports.update().where(is_outdated).values(status=constants.DOWN))
     to_validate = resolve_keys(connection, changes.to_validate - changes.deleted, changes.created)
     validation.validate_resources(connection, to_validate)
+    for network_id, ip_version in changes.created_subnets:
+        routed_prefixes.validate_new_subnet(connection, network_id, ip_version)
     changed = resolve_keys(connection, changes.changed, changes.created)
     changed_ids, validated_ids = group_ids(changes.changed), group_ids(to_validate)
     network_ids = changes.toggled_network_ids | changed_ids[NETWORK_PORTS]

@@ -12,6 +12,18 @@ class UnsupportedError(exceptions.BadRequest):
         super().__init__(feature=feature, detail=detail)
 
 
+class PrefixConflictError(exceptions.Conflict):
+    """The HTTP status is 409."""
+
+    message = (
+        "Router %(router_id)s cannot route %(prefix)s to the external network %(network_id)s without source NAT, "
+        "because that prefix overlaps %(detail)s."
+    )
+
+    def __init__(self, router_id: str, prefix: object, network_id: str, detail: str) -> None:
+        super().__init__(router_id=router_id, prefix=prefix, network_id=network_id, detail=detail)
+
+
 class OutageError(exceptions.ServiceUnavailable):
     """The HTTP status is 503."""
 

@@ -113,6 +113,7 @@ def translate_network(network: records.Network) -> JSON:
         if any(reserved.num_addresses > 1 and is_within(reserved, prefix) for reserved in RESERVED_PREFIXES):
             raise UnsupportedError("subnets with addresses that cannot carry unicast traffic", f"cidr is {prefix}")
     # Neutron's policy decides who creates ports, pairs and router interfaces. An administrator may do so in any network.
+    # "*" leaves Holdfast's checks of routed prefixes on: see routed_prefixes.py.
     fields: JSON = {"tenant": get_tenant(network.project_id), "cidrs": [str(prefix) for prefix in prefixes], "shared": True}
     fields["trusted_tenants"] = ["*"]
     # The service's address must be outside the subnets.
@@ -151,8 +152,7 @@ def translate_ipv6_options(network: records.Network, subnet: records.Subnet) -> 
         raise UnsupportedError("prefix delegation", f"cidr is {subnet.cidr}")
     if network.mtu < MIN_IPV6_MTU:
         raise UnsupportedError(f"IPv6 with an MTU below {MIN_IPV6_MTU}", f"mtu is {network.mtu}")
-    if subnet.host_routes:
-        raise UnsupportedError("host_routes in an IPv6 subnet", f"a destination is {subnet.host_routes[0].destination}")
+    # No message of IPv6 carries host_routes. As with Neutron's own drivers, guests find them in Nova's network_data.json.
     options: JSON = {}
     if subnet.gateway_ip:
         gateway = parse_unicast_prefix("gateway_ip", subnet.gateway_ip, may_be_link_local=network.is_provider)

@@ -8,14 +8,14 @@ from collections.abc import Collection, Mapping
 
 from sqlalchemy.engine import Connection
 
-from holdfast_neutron import kinds, reader, records, translation
+from holdfast_neutron import kinds, reader, records, routed_prefixes, translation
 from holdfast_neutron.errors import UnsupportedError
 from holdfast_neutron.kinds import Key
 from holdfast_neutron.locks import lock_names
 
 
 def validate_resources(connection: Connection, keys: Collection[Key]) -> None:
-    """Raises UnsupportedError."""
+    """Raises UnsupportedError or PrefixConflictError."""
     ids = kinds.group_ids(keys)
     lock_names(connection, ids[kinds.NETWORK])
     router_ids = ids[kinds.ROUTER] | reader.fetch_ids(connection, reader.ROUTERS_OF_NETWORKS, ids[kinds.NETWORK])
@@ -65,6 +65,10 @@ def validate_router(connection: Connection, router: records.Router) -> None:
     check_router_networks(router, reader.load_networks(connection, network_ids))
     if router.gateway:
         validate_outside_addresses(connection, router.gateway.network_id, router.gateway.ip_addresses)
+        ip_versions = set(map(translation.get_ip_version, router.gateway.ip_addresses))
+        routed_prefixes.validate_gateway(
+            connection, router, router.gateway.network_id, ip_versions, enable_snat=router.enable_snat
+        )
 
 
 def check_router_networks(router: records.Router, networks: Mapping[str, records.Network]) -> None:

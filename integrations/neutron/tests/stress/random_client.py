@@ -20,6 +20,7 @@ MAX_COUNTS = {
     "security_group": 4,
     "security_group_rule": 10,
 }
+REFUSALS = {"Holdfast does not support": "unsupported", "without source NAT": "prefix conflict"}
 IPV6_MODES = [None, "slaac", "dhcpv6-stateless", "dhcpv6-stateful"]
 
 
@@ -41,6 +42,9 @@ class SharedState:
             "network", **provider, **{"provider:segmentation_id": vlan, "router:external": True}
         )
         fields = {"network_id": network["id"], "cidr": f"172.16.{vlan}.0/27", "ip_version": 4, "enable_dhcp": False}
+        if vlan % 2:
+            # The gateways here route IPv6, so the projects compete for prefixes.
+            self.neutron.create_resource("subnet", **fields | {"cidr": f"2001:db8:{vlan}::/64", "ip_version": 6})
         return network | {"subnet": self.neutron.create_resource("subnet", **fields)}
 
 
@@ -78,7 +82,7 @@ class RandomClient:
         except NoResourceError:
             return
         except ApiError as error:
-            outcome = "unsupported" if "Holdfast does not support" in str(error) else str(error.status)
+            outcome = next((name for text, name in REFUSALS.items() if text in str(error)), str(error.status))
         except urllib3.exceptions.HTTPError:
             outcome = "no response"
         self.state.outcomes[operation.__name__][outcome] += 1

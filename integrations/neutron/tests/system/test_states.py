@@ -17,10 +17,6 @@ def assert_refused(message, function, *arguments, **fields):
 
 def test_unsupported_subnets(neutron, project):
     network = project.create_resource("network")
-    ipv6_routes = [{"destination": "2001:db8:9::/64", "nexthop": "2001:db8::9"}]
-    assert_refused(
-        "host_routes in an IPv6", project.create_subnet, "2001:db8::/64", network, ip_version=6, host_routes=ipv6_routes
-    )
     assert_refused("gateway_ip is 127.0.0.1", project.create_subnet, "10.0.1.0/24", network, gateway_ip="127.0.0.1")
     assert_refused("cidr is 64.0.0.0/2", project.create_subnet, "64.0.0.0/2", network)
     subnet = project.create_subnet("10.0.1.0/24", network)
@@ -67,7 +63,8 @@ def test_unsupported_routers(cloud, neutron, project):
 
     subnet = project.create_subnet("10.0.1.0/24", enable_dhcp=False)
     project.add_interface(router, subnet_id=subnet["id"])
-    port = project.create_port(subnet)
+    # A random address could be the 10.0.1.5 that the interface asks for below.
+    port = project.create_port(subnet, fixed_ips=[{"ip_address": "10.0.1.20"}])
     assert_refused("several routers", project.add_interface, second_router, port_id=port["id"])
     assert neutron.get_resource("port", port)["device_owner"] == ""
     provider = {"provider:network_type": "vlan", "provider:physical_network": PHYSICAL_NETWORK, "provider:segmentation_id": 7}
@@ -164,6 +161,8 @@ def test_every_update_reaches_holdfast(cloud, neutron, project):
     update_and_compare("subnet", subnet, host_routes=routes)
     update_and_compare("subnet", subnet, host_routes=[])
     project.create_subnet("10.0.6.0/24", gateway_ip="10.8.0.1")
+    ipv6_routes = [{"destination": "2001:db8:9::/64", "nexthop": "2001:db8::9"}]
+    assert project.create_subnet("2001:db8::/64", ip_version=6, host_routes=ipv6_routes)["host_routes"] == ipv6_routes
     update_and_compare("subnet", subnet, enable_dhcp=False)
 
     group, remote_group = (project.create_resource("security_group", name=name) for name in ("web", "clients"))

@@ -57,12 +57,6 @@ def create_interface(ip_address, mac_address=MAC, network_id="net"):
     return RouterInterface(f"port-{ip_address}", network_id, ip_address, mac_address, "DOWN", is_enabled=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: every network trusts every tenant")
-def test_external_network_checks_routed_prefixes():
-    external = create_network(create_subnet(), is_external=True, segments=[Segment("flat", "public", None)])
-    assert "*" not in translation.translate_network(external).get("trusted_tenants", [])
-
-
 def test_network_has_the_options_of_its_subnet():
     subnet = create_subnet(dns_nameservers=["192.0.2.54", "192.0.2.53"], host_routes=[Route("10.9.0.1/16", "10.0.1.9")])
     assert translation.translate_network(create_network(subnet, mtu=1400)) == {
