@@ -20,6 +20,8 @@ EXIT_SUCCESS, EXIT_DIFFERENT, EXIT_FAILURE = 0, 1, 2
 # More differences than this are not from changes in progress.
 MAX_CONFIRMED_DIFFERENCES = 20_000
 POLL_INTERVAL_SECONDS = 0.2
+# A call outlasts a failover. The workers repeat their whole task instead.
+RETRY_SECONDS = 30
 
 
 def print_differences(differences: Sequence[Difference], suffix: str) -> None:
@@ -106,7 +108,7 @@ def main() -> int:
     config.register_options()
     try:
         cfg.CONF(sys.argv[1:], project="neutron", prog="holdfast-neutron")
-        return int(cfg.CONF.command.run_command(open_deployment()))
+        return int(cfg.CONF.command.run_command(open_deployment(RETRY_SECONDS)))
     except (
         cfg.Error,
         ValueError,

@@ -2,6 +2,8 @@
 
 import json
 import ssl
+import time
+import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
@@ -13,6 +15,7 @@ CONNECT_TIMEOUT_SECONDS = 1
 GET_TIMEOUT_SECONDS = 3
 # Above the 5 s for which a controller queues a write or a listing.
 CALL_TIMEOUT_SECONDS = 10
+RETRY_DELAY_SECONDS = 0.1
 PAGE_SIZE = 5000
 MAX_BATCH_GET_IDS = 1000
 HEADERS = {"Content-Type": "application/json"}
@@ -35,12 +38,18 @@ class RejectedError(Exception):
 class Client:
     """Calls one controller until it fails, and then the next. Threads may share it."""
 
-    def __init__(self, endpoints: Sequence[str], ca_file: str, certificate_file: str, key_file: str) -> None:
-        """Raises OSError if a file does not load. Each new connection reads them again, so a renewal needs no restart."""
+    def __init__(
+        self, endpoints: Sequence[str], ca_file: str, certificate_file: str, key_file: str, retry_seconds: float = 0
+    ) -> None:
+        """Raises OSError if a file does not load. Each new connection reads them again, so a renewal needs no restart.
+
+        A call is repeated for retry_seconds before it raises UnavailableError. With 0, a read tries each controller once,
+        and a write tries only one.
+        """
         ssl.create_default_context(cafile=ca_file).load_cert_chain(certificate_file, key_file)
         options = {"ca_certs": ca_file, "cert_file": certificate_file, "key_file": key_file, "maxsize": 4, "retries": False}
         self._pools = [urllib3.connection_from_url(url, **options) for url in endpoints]
-        self._current_index = 0
+        self._current_index, self._retry_seconds = 0, retry_seconds
 
     def get_resource(self, kind: str, resource_id: str) -> JSON | None:
         """Returns the Resource message, or None if there is none."""
@@ -75,8 +84,12 @@ class Client:
         return list(self._read("SwitchService/ListAgents", {}, CALL_TIMEOUT_SECONDS).get("agents", []))
 
     def apply_operations(self, operations: Sequence[JSON]) -> int:
-        """Makes one attempt, and returns the version of the transaction."""
-        return int(self._call("IntentService/Apply", {"operations": operations}, CALL_TIMEOUT_SECONDS)["version"])
+        """Returns the version of the transaction."""
+        request: JSON = {"operations": operations}
+        if self._retry_seconds:
+            # A repetition then gets the outcome of the first attempt.
+            request["request_id"] = str(uuid.uuid4())
+        return int(self._call_with_retries("IntentService/Apply", request, CALL_TIMEOUT_SECONDS, min_attempt_count=1)["version"])
 
     def watch_port_statuses(self, labels: dict[str, str]) -> Iterator[list[JSON]]:
         """Yields all statuses and then their changes, at least once a second, until it raises UnavailableError."""
@@ -96,13 +109,19 @@ class Client:
         raise self._leave_controller(index, "the stream ended")
 
     def _read(self, method: str, request: JSON, timeout_seconds: float) -> JSON:
-        errors = []
-        for _ in self._pools:
+        return self._call_with_retries(method, request, timeout_seconds, min_attempt_count=len(self._pools))
+
+    def _call_with_retries(self, method: str, request: JSON, timeout_seconds: float, min_attempt_count: int) -> JSON:
+        errors, deadline = [], time.monotonic() + self._retry_seconds
+        while True:
             try:
                 return self._call(method, request, timeout_seconds)
             except UnavailableError as error:
                 errors.append(str(error))
-        raise UnavailableError("; ".join(errors))
+            if len(errors) >= min_attempt_count:
+                if time.monotonic() >= deadline:
+                    raise UnavailableError("; ".join(errors[-len(self._pools) :]))
+                time.sleep(RETRY_DELAY_SECONDS)
 
     def _call(self, method: str, request: JSON, timeout_seconds: float) -> JSON:
         index = self._current_index

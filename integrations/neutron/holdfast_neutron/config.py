@@ -42,14 +42,14 @@ def get_metadata_address() -> str | None:
     return (options.metadata_address or DEFAULT_METADATA_ADDRESS) if options.metadata else None
 
 
-def create_client() -> Client:
+def create_client(retry_seconds: float = 0) -> Client:
     """Raises ValueError if an option is missing or a file does not load."""
     options = cfg.CONF[GROUP]
     for option in OPTIONS:
         if option.required and not options[option.dest]:
             raise ValueError(f"[{GROUP}] {option.dest} is required")
     try:
-        return Client(options.endpoints, options.ca_file, options.certificate_file, options.key_file)
+        return Client(options.endpoints, options.ca_file, options.certificate_file, options.key_file, retry_seconds)
     except OSError as error:
         files = f"ca_file {options.ca_file}, certificate_file {options.certificate_file} and key_file {options.key_file}"
         raise ValueError(f"[{GROUP}] cannot load {files}: {error}") from error

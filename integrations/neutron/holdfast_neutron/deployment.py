@@ -37,7 +37,7 @@ class Deployment:
         return [difference for difference in differences if difference]
 
 
-def open_deployment() -> Deployment:
-    client, engine = config.create_client(), tables.get_engine()
+def open_deployment(retry_seconds: float = 0) -> Deployment:
+    client, engine = config.create_client(retry_seconds), tables.get_engine()
     with engine.begin() as connection:
         return Deployment(engine, client, tables.get_variable(connection, tables.DEPLOYMENT_ID))

@@ -4,6 +4,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from holdfast_neutron import kinds, tables
+from holdfast_neutron.client import UnavailableError
 from holdfast_neutron.kinds import Key
 from holdfast_neutron.status_writer import StatusChange, read_revisions, write_statuses
 from testbed.hypervisor import Guest
@@ -14,7 +15,10 @@ def wait_for_state(cloud, port, field_name, states):
     """Waits for Holdfast's status, and then until the driver has acted on all that it has queued."""
 
     def has_state():
-        statuses = next(cloud.cluster.client.watch_port_statuses(cloud.deployment.owner_labels))
+        try:
+            statuses = next(cloud.cluster.client.watch_port_statuses(cloud.deployment.owner_labels))
+        except UnavailableError:
+            return False
         return any(status["id"] == port["id"] and status.get(field_name) in states for status in statuses)
 
     wait_until(f"{field_name} of the port is in {states}", has_state)

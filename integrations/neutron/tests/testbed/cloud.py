@@ -6,12 +6,12 @@ import os
 import signal
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import sqlalchemy as sa
 from oslo_config import cfg
 
 from holdfast_neutron import change_queue, comparison, config, tables
-from holdfast_neutron.client import UnavailableError
 from holdfast_neutron.deployment import Deployment
 from testbed.database import Database
 from testbed.fake_nova import FakeNova
@@ -19,6 +19,9 @@ from testbed.holdfast_cluster import HoldfastCluster
 from testbed.hypervisor import METADATA_ADDRESS, PHYSICAL_CIDR, PHYSICAL_NETWORK, Guest, Hypervisor, create_physical_machine
 from testbed.neutron_server import NeutronServer
 from testbed.processes import wait_until
+
+# Neutron allocates at random, and the tests name higher addresses as next hops.
+PHYSICAL_POOL = {"start": "198.51.100.2", "end": "198.51.100.199"}
 
 
 class Cloud:
@@ -36,6 +39,7 @@ class Cloud:
         self.neutron.wait_until_listening()
         self.deployment = Deployment(self.database.engine, self.cluster.client, self.get_variable(tables.DEPLOYMENT_ID))
         wait_until("the hypervisors are registered", lambda: self.count_rows(tables.hypervisors) == len(self.hypervisors))
+        wait_until("all may hold gateways", lambda: self.count_rows(tables.gateway_hosts) == len(self.hypervisors))
         wait_until("the first comparison has ended", lambda: self.get_variable(tables.COMPARED_AT) != "0")
         for hypervisor in self.hypervisors:
             hypervisor.configure_switch("wait-until Bridge br-int")
@@ -44,9 +48,8 @@ class Cloud:
     def external_network(self):
         provider = {"provider:network_type": "flat", "provider:physical_network": PHYSICAL_NETWORK, "router:external": True}
         network = self.neutron.create_resource("network", project_id="operator", **provider)
-        self.neutron.create_resource(
-            "subnet", project_id="operator", network_id=network["id"], cidr=PHYSICAL_CIDR, ip_version=4, enable_dhcp=False
-        )
+        fields = {"cidr": PHYSICAL_CIDR, "ip_version": 4, "enable_dhcp": False, "allocation_pools": [PHYSICAL_POOL]}
+        self.neutron.create_resource("subnet", project_id="operator", network_id=network["id"], **fields)
         return network
 
     def get_variable(self, name):
@@ -58,7 +61,13 @@ class Cloud:
             return connection.execute(sa.select(sa.func.count()).select_from(table).where(*conditions)).scalar()
 
     def get_worker_pid(self, lease_name):
-        return int(wait_until(f"a worker holds {lease_name}", lambda: self.get_variable(lease_name)).split()[1])
+        """The lease names a killed worker until its successor takes over."""
+
+        def find_running_holder():
+            holder = self.get_variable(lease_name).split()
+            return holder and Path("/proc", holder[1]).exists() and int(holder[1])
+
+        return wait_until(f"a running worker holds {lease_name}", find_running_holder)
 
     @contextlib.contextmanager
     def pause_worker(self, lease_name):
@@ -77,13 +86,7 @@ class Cloud:
         wait_until("all queues are empty", lambda: self.count_rows(tables.changes) == 0)
 
     def list_differences(self):
-        def compare_all():
-            try:
-                return [list(comparison.find_differences(self.deployment))]
-            except UnavailableError:
-                return None
-
-        return wait_until("Holdfast answers", compare_all)[0]
+        return list(comparison.find_differences(self.deployment))
 
     def assert_no_drift(self):
         """No periodic comparison is due during the tests, so this checks the queue alone."""

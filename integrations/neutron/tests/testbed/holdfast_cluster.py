@@ -3,8 +3,8 @@
 import json
 import os
 
-from holdfast_neutron.client import Client, UnavailableError
-from testbed.processes import get_directory, run_command, start_daemon, wait_until
+from holdfast_neutron.client import Client
+from testbed.processes import TIMEOUT_SECONDS, get_directory, run_command, start_daemon, wait_until
 
 ADDRESS = "192.0.2.1"
 # The first of each controller's ports: API, peers and agents.
@@ -41,7 +41,8 @@ class HoldfastCluster:
         return f"--data-directory {self.directory}/{name}-data --runtime-directory {self.directory}/{name}-runtime"
 
     def create_client(self):
-        return Client(self.endpoints, *self.get_credential_files("admin-test"))
+        """Its calls outlast an election, which a slow machine can cause at any time."""
+        return Client(self.endpoints, *self.get_credential_files("admin-test"), retry_seconds=TIMEOUT_SECONDS)
 
     def run_command(self, arguments, **options):
         return run_command(f"{self.binary} {arguments}", cwd=self.directory, **options)
@@ -74,12 +75,5 @@ class HoldfastCluster:
         return wait_until("a controller leads", get_leader)
 
     def find_resource(self, kind, resource_id):
-        """Returns the fields, or None. It waits out an election."""
-
-        def get_response():
-            try:
-                return [self.client.get_resource(kind, resource_id) or {}]
-            except UnavailableError:
-                return None
-
-        return wait_until("Holdfast answers", get_response)[0].get(kind)
+        """Returns the fields, or None."""
+        return (self.client.get_resource(kind, resource_id) or {}).get(kind)

@@ -4,7 +4,7 @@ import itertools
 import os
 
 from testbed.fake_nova import METADATA_SECRET, METADATA_URL
-from testbed.processes import get_directory, run_command, start_daemon, wait_until
+from testbed.processes import TIMEOUT_SECONDS, get_directory, run_command, start_daemon, wait_until
 
 PHYSICAL_NETWORK = "internet"
 PHYSICAL_CIDR, PHYSICAL_GATEWAY = "198.51.100.0/24", "198.51.100.1"
@@ -117,7 +117,7 @@ class Guest(Namespace):
         if not script.exists():
             script.write_text(DHCP_SCRIPT)
             script.chmod(0o755)
-        self.run_command(f"busybox udhcpc -i eth0 -f -q -n -t 30 -T 1 -O mtu -O staticroutes -s {script}")
+        self.run_command(f"busybox udhcpc -i eth0 -f -q -n -t {TIMEOUT_SECONDS} -T 1 -O mtu -O staticroutes -s {script}")
 
     def fetch_metadata(self):
         return self.run_command(f"busybox wget -q -Y off -O - http://{METADATA_ADDRESS}/openstack", check=False).stdout

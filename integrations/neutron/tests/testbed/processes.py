@@ -5,7 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
-TIMEOUT_SECONDS = int(os.environ.get("T", 90))
+TIMEOUT_SECONDS = 90
 
 
 def get_directory(name):
