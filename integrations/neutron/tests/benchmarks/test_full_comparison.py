@@ -34,7 +34,7 @@ def measure_reads(cloud):
     return time.perf_counter() - started_at
 
 
-def test_comparison_takes_under_a_minute_beside_the_reads(cloud):
+def test_diff_takes_under_a_minute(cloud):
     hypervisors = [
         {"id": f"host-{index}", "tunnel_ip": f"10.255.{index // 250}.{1 + index % 250}"} for index in range(HYPERVISOR_COUNT)
     ]
@@ -56,6 +56,6 @@ def test_comparison_takes_under_a_minute_beside_the_reads(cloud):
     del operations
     run_timed_command(cloud, "repair")
     cloud.wait_until_idle()
-    read_seconds = measure_reads(cloud)
-    print(f"Neutron's reads alone: {read_seconds:.1f} s")
-    assert max(run_timed_command(cloud, "diff") for _ in range(3)) - read_seconds < 60
+    durations = [run_timed_command(cloud, "diff") for _ in range(3)]
+    print(f"of which reading Neutron's database, in a separate pass: {measure_reads(cloud):.1f} s")
+    assert max(durations) < 60
