@@ -8,6 +8,9 @@ import (
 // GuestVariable is set in the environment of a guest of qemutest, whose kernel has the Open vSwitch datapath.
 const GuestVariable = "HOLDFAST_TEST_GUEST"
 
+// UserspaceVariable is set in the environment of a guest that a test uses only for its slow clock.
+const UserspaceVariable = "HOLDFAST_TEST_USERSPACE"
+
 // The values of a bridge's datapath_type.
 const (
 	DummyDatapath     = "dummy"
@@ -16,12 +19,12 @@ const (
 )
 
 // GetDatapathType returns the datapath_type for the host's bridges. A host with
-// a namespace uses the kernel datapath exactly if it runs in a guest of qemutest.
+// a namespace uses the kernel datapath exactly if it runs in a guest of qemutest without UserspaceVariable.
 func (h *Host) GetDatapathType() string {
 	switch {
 	case h.Namespace == nil:
 		return DummyDatapath
-	case os.Getenv(GuestVariable) != "":
+	case os.Getenv(GuestVariable) != "" && os.Getenv(UserspaceVariable) == "":
 		return KernelDatapath
 	default:
 		return UserspaceDatapath

@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -173,20 +172,8 @@ func (s *site) killAgent(hostIndex int, change func() error) error {
 	return errors.Join(s.Agents[hostIndex].Start(), change(), s.WaitForVersion(s.ctx, 1))
 }
 
-// runCommand repeats the command while it finds the cluster unavailable, as it can on a busy machine.
 func (s *site) runCommand(arguments ...string) error {
-	const exitUnavailable = 4
-	for {
-		command := exec.CommandContext(s.ctx, s.Binary, arguments...)
-		command.Env = append(os.Environ(), "HOLDFAST_CONFIG="+s.ClientConfigFile)
-		output, err := command.CombinedOutput()
-		if err == nil {
-			return nil
-		}
-		if command.ProcessState.ExitCode() != exitUnavailable {
-			return fmt.Errorf("holdfast %v: %w: %s", arguments, err, output)
-		}
-	}
+	return s.CheckClient(s.ctx, s.Binary, arguments...)
 }
 
 // restoreBackup replaces all controllers with a new incarnation, and waits until every agent holds its table.

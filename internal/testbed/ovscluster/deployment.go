@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
@@ -92,6 +94,34 @@ func (d *Deployment) Commit(ctx context.Context, operations ...*holdfastv1.Opera
 			return version, err
 		}
 	}
+}
+
+// silentControllerPattern matches the refusal of a raise, which needs every controller.
+var silentControllerPattern = regexp.MustCompile(`cannot raise .*: controller \S+ does not answer`)
+
+// RunClient runs binary with the client's configuration, and repeats it while the cluster refuses it because controllers are stalled.
+// exitCode is -1 once ctx has ended.
+func (d *Deployment) RunClient(ctx context.Context, binary string, arguments ...string) (output string, exitCode int) {
+	const exitUnavailable = 4
+	for {
+		command := exec.CommandContext(ctx, binary, arguments...)
+		command.Env = append(command.Environ(), "HOLDFAST_CONFIG="+d.ClientConfigFile)
+		text, err := command.CombinedOutput()
+		if command.ProcessState == nil {
+			return err.Error(), -1
+		}
+		if exitCode = command.ProcessState.ExitCode(); exitCode != exitUnavailable && !silentControllerPattern.Match(text) {
+			return string(text), exitCode
+		}
+	}
+}
+
+// CheckClient is RunClient for a command that must succeed.
+func (d *Deployment) CheckClient(ctx context.Context, binary string, arguments ...string) error {
+	if output, exitCode := d.RunClient(ctx, binary, arguments...); exitCode != 0 {
+		return fmt.Errorf("holdfast %v: exit code %d: %s", arguments, exitCode, output)
+	}
+	return nil
 }
 
 // ApplyAndWait commits operations, in several transactions if there are many,

@@ -33,8 +33,8 @@ func testConnectivity(t *testing.T) {
 			source.waitForPing(t, destination)
 			destination.waitForPing(t, source)
 			require.NoError(t, exchangeData(source.requireConnection(t, destination, 80), 2<<20, deliveryTimeout))
-			isRouted := destination.port.Network != source.port.Network
-			require.Equal(t, isRouted, !source.canPing(destination, "-t 1"), "only a router drops TTL 1")
+			expected := map[bool]string{true: "1 received", false: "0 received"}[destination.port.Network == source.port.Network]
+			require.Contains(t, source.runPing("-t 1", destination.ip), expected, "only a router drops TTL 1")
 		})
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
 
 var gatewayIP = netip.MustParseAddr("198.51.100.5")
@@ -60,7 +61,12 @@ func (s *gatewaySite) moveGateway(t *testing.T, hostIndexes ...int) {
 	}
 	version, err := s.Commit(s.ctx, intenttest.Put(s.router))
 	require.NoError(t, err)
-	response, err := s.Client.Intent().WaitForVersion(s.ctx, connect.NewRequest(&holdfastv1.WaitForVersionRequest{Version: version, TimeoutMs: uint32(deliveryTimeout.Milliseconds())}))
+	request := &holdfastv1.WaitForVersionRequest{Version: version, TimeoutMs: uint32(deliveryTimeout.Milliseconds())}
+	var response *connect.Response[holdfastv1.WaitForVersionResponse]
+	ovstest.WaitUntil(t, "the cluster is available", func() bool {
+		response, err = s.Client.Intent().WaitForVersion(s.ctx, connect.NewRequest(request))
+		return connect.CodeOf(err) != connect.CodeUnavailable
+	})
 	require.NoError(t, err)
 	require.True(t, response.Msg.Reached, response.Msg)
 	require.Equal(t, 1, s.countHeld(t, hostIndexes[0]), "the wait has ended before the handover")
@@ -317,9 +323,11 @@ func TestTraceNamesAHypervisorThatCannotHoldTheGateway(t *testing.T) {
 	}
 }
 
+// The test requires that no gateway moves between its faults, but a holder that does not run for 300 ms may lose its gateway.
+// So the userspace datapath runs in a guest too, whose processes share one CPU and a slow clock.
 func TestGatewayFailsOverWithoutControllers(t *testing.T) {
-	clustertest.RunInParallel(t)
-	testGatewayFailsOverWithoutControllers(t)
+	t.Parallel()
+	qemutest.Run(t, testGatewayFailsOverWithoutControllers, clustertest.GetBinaryVariable(t), ovstest.UserspaceVariable+"=true")
 }
 
 func testGatewayFailsOverWithoutControllers(t *testing.T) {
@@ -335,7 +343,7 @@ func testGatewayFailsOverWithoutControllers(t *testing.T) {
 		controller.Kill()
 	}
 	// requireSilence observes the former holder for longer than its hold-down.
-	requireSilence := func(hostIndex int, inject func()) {
+	requireSilence := func(t *testing.T, hostIndex int, inject func()) {
 		t.Helper()
 		countClaims, stopStream := s.countClaims(t, hostIndex), guest.startStream(t, s.remote)
 		inject()
@@ -370,7 +378,7 @@ func testGatewayFailsOverWithoutControllers(t *testing.T) {
 		s.outside.MustRun(t, "ip neighbor flush all")
 		t.Logf("a new connection took %s", s.measureRecovery(t, guest, start))
 		s.requireARPAnswer(t)
-		requireSilence(0, func() { s.signalHost(t, 0, syscall.SIGCONT) })
+		requireSilence(t, 0, func() { s.signalHost(t, 0, syscall.SIGCONT) })
 	})
 	t.Run("the holder dies and restarts, while the agent of the guest is down", func(t *testing.T) {
 		s.Agents[2].Kill()
@@ -379,7 +387,7 @@ func testGatewayFailsOverWithoutControllers(t *testing.T) {
 		s.hosts[1].KillSwitch()
 		s.underlay.MustRun(t, "ip link set host1 down") // The kernel datapath forwards without ovs-vswitchd.
 		t.Logf("a new connection took %s", s.measureRecovery(t, guest, start))
-		requireSilence(1, func() {
+		requireSilence(t, 1, func() {
 			s.underlay.MustRun(t, "ip link set host1 up")
 			require.NoError(t, s.hosts[1].StartSwitch())
 			require.NoError(t, s.Agents[1].Start())
@@ -387,13 +395,13 @@ func testGatewayFailsOverWithoutControllers(t *testing.T) {
 		monitor, err := s.hosts[2].StartMonitor()
 		require.NoError(t, err)
 		defer monitor.Close()
-		requireSilence(1, func() { require.NoError(t, s.Agents[2].Start()) })
+		requireSilence(t, 1, func() { require.NoError(t, s.Agents[2].Start()) })
 		events, err := monitor.TakeEvents()
 		require.NoError(t, err)
 		require.Empty(t, events, "the agent has not adopted the flow that its switch has learned")
 	})
 	t.Run("a standby loses its underlay", func(t *testing.T) {
-		requireSilence(1, func() { s.underlay.MustRun(t, "ip link set host1 nomaster") })
+		requireSilence(t, 1, func() { s.underlay.MustRun(t, "ip link set host1 nomaster") })
 		s.underlay.MustRun(t, "ip link set host1 master underlay")
 		time.Sleep(time.Second)
 	})
@@ -402,7 +410,7 @@ func testGatewayFailsOverWithoutControllers(t *testing.T) {
 		s.underlay.MustRun(t, "ip link set host0 nomaster")
 		t.Logf("a new connection took %s", s.measureRecovery(t, guest, start))
 		s.waitForHeldCount(t, 0, 0)
-		requireSilence(0, func() {})
+		requireSilence(t, 0, func() {})
 		s.underlay.MustRun(t, "ip link set host0 master underlay")
 	})
 	require.Equal(t, writeCount, countWrites(), "writes to the guest's switch")

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -24,14 +23,12 @@ import (
 const exitCheckFailed = 7
 
 func (s *site) checkCommand(t require.TestingT, expectedCode int, expectedText, commandLine string) {
-	command := exec.CommandContext(s.ctx, s.Binary, strings.Fields(commandLine)...)
-	command.Env = append(os.Environ(), "HOLDFAST_CONFIG="+s.ClientConfigFile)
-	output, _ := command.CombinedOutput() // The exit code is checked below.
-	require.Contains(t, string(output), expectedText)
-	require.Equal(t, expectedCode, command.ProcessState.ExitCode(), "%s", output)
+	output, exitCode := s.RunClient(s.ctx, s.Binary, strings.Fields(commandLine)...)
+	require.Contains(t, output, expectedText)
+	require.Equal(t, expectedCode, exitCode, "%s", output)
 }
 
-// requireCommand runs holdfast once, and checks its exit code and output.
+// requireCommand checks the exit code and the output of the first run of holdfast that the cluster does not refuse.
 func (s *site) requireCommand(t *testing.T, expectedCode int, expectedText, format string, arguments ...any) {
 	t.Helper()
 	s.checkCommand(t, expectedCode, expectedText, fmt.Sprintf(format, arguments...))

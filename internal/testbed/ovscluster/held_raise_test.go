@@ -19,7 +19,7 @@ func TestRaiseCutsOffNoPortOfAHeldSwitch(t *testing.T) {
 	foreign, own := s.addMachine(t, 0, "public", "198.51.100.21"), s.addMachine(t, 1, "public", "198.51.100.20", "red-open")
 	s.makeForeign(t, foreign, foreign.port.Mac, "blue-open")
 	own.waitForPing(t, foreign)
-	require.NoError(t, recovery.runHoldfast(s.Binary, "backup", backup))
+	require.NoError(t, recovery.CheckClient(recovery.ctx, s.Binary, "backup", backup))
 
 	// The held table lacks the alias.
 	recovery.replaceCluster(t, s.Binary, "restore", backup)

@@ -2,7 +2,6 @@ package ovscluster
 
 import (
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -25,15 +24,6 @@ type recoverySite struct {
 	machines map[string][2]*machine
 }
 
-func (s *recoverySite) runHoldfast(binary string, arguments ...string) error {
-	command := exec.CommandContext(s.ctx, binary, arguments...)
-	command.Env = append(command.Environ(), "HOLDFAST_CONFIG="+s.ClientConfigFile)
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("holdfast %v: %w: %s", arguments, err, output)
-	}
-	return nil
-}
-
 // replaceCluster wipes all controllers, runs command with the founding flags of each, and starts them with binary.
 func (s *recoverySite) replaceCluster(t *testing.T, binary string, command ...string) {
 	for _, controller := range s.Controllers {
@@ -42,7 +32,7 @@ func (s *recoverySite) replaceCluster(t *testing.T, binary string, command ...st
 	}
 	for _, controller := range s.Controllers {
 		flags := s.Topology.BuildInitArguments(controller.Index, controller.DataDirectory, controller.RuntimeDirectory)[2:]
-		require.NoError(t, s.runHoldfast(binary, slices.Concat(command, flags)...))
+		require.NoError(t, s.CheckClient(s.ctx, binary, slices.Concat(command, flags)...))
 		controller.Command[0] = binary
 		require.NoError(t, controller.Start())
 	}
@@ -65,7 +55,7 @@ func (s *recoverySite) reapplyTenants(t *testing.T, names ...string) {
 }
 
 func (s *recoverySite) adoptSwitch(t *testing.T, index int) {
-	require.NoError(t, cluster.WaitUntil(s.ctx, func() error { return s.runHoldfast(s.Binary, "adopt", "--yes", s.Agents[index].Name) }))
+	require.NoError(t, cluster.WaitUntil(s.ctx, func() error { return s.CheckClient(s.ctx, s.Binary, "adopt", "--yes", s.Agents[index].Name) }))
 	for range 2 { // The first round may have started before the change.
 		s.hosts[index].MustRun(t, "ovs-appctl revalidator/wait")
 	}
@@ -99,7 +89,7 @@ func TestStagedAdoptionAfterRestores(t *testing.T) {
 	})...)
 	s.startAgents(t)
 	s.addTenant(t, "green")
-	require.NoError(t, s.runHoldfast(released, "backup", backup))
+	require.NoError(t, s.CheckClient(s.ctx, released, "backup", backup))
 	s.addTenant(t, "red")
 	s.addTenant(t, "blue")
 
@@ -143,7 +133,7 @@ func TestStagedAdoptionAfterForcedQuorum(t *testing.T) {
 	s := &recoverySite{newSite(t), map[string][2]*machine{}}
 	s.addTenant(t, "green")
 	survivor := s.Controllers[0]
-	require.NoError(t, s.runHoldfast(s.Binary, "get", "hypervisors", "--endpoints", survivor.APIAddress)) // A read waits until it has green.
+	require.NoError(t, s.CheckClient(s.ctx, s.Binary, "get", "hypervisors", "--endpoints", survivor.APIAddress)) // A read waits until it has green.
 	require.NoError(t, survivor.SaveDisk())
 	s.addTenant(t, "red")
 	s.addTenant(t, "blue")
@@ -151,7 +141,7 @@ func TestStagedAdoptionAfterForcedQuorum(t *testing.T) {
 		controller.Kill()
 	}
 	require.NoError(t, survivor.RestoreDisk())
-	require.NoError(t, s.runHoldfast(s.Binary, "controller", "force-quorum", "--data-directory", survivor.DataDirectory, "--cluster-id", "forced", "--accept-data-loss"))
+	require.NoError(t, s.CheckClient(s.ctx, s.Binary, "controller", "force-quorum", "--data-directory", survivor.DataDirectory, "--cluster-id", "forced", "--accept-data-loss"))
 	require.NoError(t, survivor.Start())
 	s.requireSafeStagedAdoption(t, "blue", "red")
 }
@@ -165,7 +155,7 @@ func TestHeldSwitchExchangesNoPacketWithTheNextTenantOfANetwork(t *testing.T) {
 	}
 	s.applyIntent(t, setTenant("red")...)
 	machines := [2]*machine{s.addMachine(t, 0, "net", "10.0.1.10", "open"), s.addMachine(t, 1, "net", "10.0.1.11", "open")}
-	require.NoError(t, s.runHoldfast(s.Binary, "backup", backup))
+	require.NoError(t, s.CheckClient(s.ctx, s.Binary, "backup", backup))
 	s.applyIntent(t, setTenant("blue")...)
 	machines[0].waitForPing(t, machines[1])
 

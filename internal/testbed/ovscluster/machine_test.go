@@ -3,17 +3,14 @@ package ovscluster
 import (
 	"bytes"
 	"crypto/rand"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
@@ -143,61 +140,4 @@ func (m *machine) canSendDatagram(t *testing.T, source netip.Addr, destination *
 	require.NoError(t, receiver.SetReadDeadline(time.Now().Add(timeout)))
 	_, err = receiver.Read(make([]byte, 1))
 	return err == nil
-}
-
-type streamResult struct {
-	sentCount, lostCount int
-	longestGap           time.Duration
-}
-
-// startStream sends a numbered UDP packet every millisecond until stop is called.
-func (m *machine) startStream(t *testing.T, destination *machine) (stop func() streamResult) {
-	sender, receiver := m.listenUDP(t, m.ip), destination.listenUDP(t, destination.ip)
-	raw, err := receiver.SyscallConn()
-	require.NoError(t, err)
-	// A stall of this process must not count as loss in the network.
-	require.NoError(t, raw.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 16<<20)
-	}))
-	require.NoError(t, err)
-
-	var result streamResult
-	var sending, receiving sync.WaitGroup
-	received, stopped := map[uint64]bool{}, make(chan struct{})
-	sending.Go(func() {
-		for ticks := time.Tick(time.Millisecond); ; result.sentCount++ {
-			select {
-			case <-stopped:
-				return
-			case <-t.Context().Done():
-				return
-			case <-ticks:
-				// A failed send counts as loss.
-				_, _ = sender.WriteTo(binary.BigEndian.AppendUint64(nil, uint64(result.sentCount)), receiver.LocalAddr())
-			}
-		}
-	})
-	receiving.Go(func() {
-		for packet, previous := make([]byte, 8), time.Now(); ; previous = time.Now() {
-			if _, err := receiver.Read(packet); err != nil {
-				return
-			}
-			received[binary.BigEndian.Uint64(packet)] = true
-			result.longestGap = max(result.longestGap, time.Since(previous))
-		}
-	})
-	return func() streamResult {
-		close(stopped)
-		sending.Wait()
-		require.NoError(t, receiver.SetReadDeadline(time.Now().Add(time.Second)))
-		receiving.Wait()
-		result.lostCount = result.sentCount - len(received)
-		for index := range result.sentCount {
-			if !received[uint64(index)] {
-				t.Logf("packet %d of %d is the first that the stream has lost", index, result.sentCount)
-				break
-			}
-		}
-		return result
-	}
 }

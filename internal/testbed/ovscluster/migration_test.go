@@ -101,22 +101,26 @@ func testLiveMigration(t *testing.T) {
 		return strings.Count(entries, "ESTABLISHED") == 2 && strings.Contains(entries, "dport=5000")
 	})
 	s.requireCommand(t, 0, "2 of 2 switches match", "verify")
-	stops := []func() streamResult{far.startStream(t, guest), guest.startStream(t, near)}
+	inbound, outbound := far.openStream(t, guest), guest.openStream(t, near)
 	if len(s.Controllers) > 1 {
 		leader, err := s.WaitForLeader(s.ctx)
 		require.NoError(t, err)
 		leader.Kill()
 	}
 	time.Sleep(200 * time.Millisecond)
-	guest.switchHypervisor(t)
-	require.True(t, canSend(serverEnd, downloadEnd, deliveryTimeout), "a TCP connection on which the guest receives")
+	// The guest's bridge discards its packets until it has learned the new link to near.
+	outbound.pauseDuring(func() {
+		// It would also discard both copies of a packet that the target delivers before the move and a stalled source after it.
+		inbound.pauseDuring(func() { guest.switchHypervisor(t) })
+		require.True(t, canSend(serverEnd, downloadEnd, deliveryTimeout), "a TCP connection on which the guest receives")
+	})
 	require.True(t, publisher.canReach(t, subscriber, deliveryTimeout), "a UDP connection on which the guest receives")
 	require.True(t, canSend(shellEnd, clientEnd, deliveryTimeout), "a connection whose server sends first")
 
 	guest.port.Hypervisor, guest.port.MigrationTarget = "hv-1", ""
 	s.applyIntent(t, intenttest.Put(guest.port))
-	for _, stop := range stops {
-		result := stop()
+	for _, running := range []*stream{inbound, outbound} {
+		result := running.stop()
 		t.Logf("%+v", result)
 		if !qemutest.IsGuest() { // An emulated CPU cannot keep up with the streams.
 			require.LessOrEqual(t, result.lostCount, 20, "packets at intervals of 1 ms")

@@ -19,8 +19,9 @@ const limitedKbps, limitedBurstKbit = 800, 600
 
 // countDeliveredKbit sends 3,000 kbit, each 10 kbit after the previous ones have arrived or 1 ms has passed.
 // It returns what has arrived at destination, which has the address target, and the most that the limit admits in that time.
-func (m *machine) countDeliveredKbit(t *testing.T, destination *machine, target netip.Addr) (deliveredKbit, admittedKbit float64) {
-	const packetCount, frameKbit, payloadLength = 300, 10, 1250 - 42
+// Until minKbit have arrived, it waits for a stalled switch, and slows down at windowKbit outstanding. A socket of the userspace datapath holds 900.
+func (m *machine) countDeliveredKbit(t *testing.T, destination *machine, target netip.Addr, minKbit float64) (deliveredKbit, admittedKbit float64) {
+	const packetCount, frameKbit, payloadLength, windowKbit = 300, 10, 1250 - 42, 600
 	sender, receiver, payload := m.listenUDP(t, m.ip), destination.listenUDP(t, destination.ip), make([]byte, payloadLength)
 	address := net.UDPAddrFromAddrPort(netip.AddrPortFrom(target, receiver.LocalAddr().(*net.UDPAddr).AddrPort().Port()))
 	receivePacket := func(timeout time.Duration) bool {
@@ -32,7 +33,10 @@ func (m *machine) countDeliveredKbit(t *testing.T, destination *machine, target 
 		return err == nil
 	}
 	start := time.Now()
-	for range packetCount {
+	for index := range packetCount {
+		if deliveredKbit < minKbit && float64(index*frameKbit)-deliveredKbit >= windowKbit {
+			receivePacket(fullWindowInterval)
+		}
 		_, err := sender.WriteTo(payload, address)
 		require.NoError(t, err)
 		for hasPacket := receivePacket(time.Millisecond); hasPacket; {
@@ -40,7 +44,7 @@ func (m *machine) countDeliveredKbit(t *testing.T, destination *machine, target 
 		}
 	}
 	end := time.Now()
-	for deliveredKbit < packetCount*frameKbit && receivePacket(silenceDuration) {
+	for deliveredKbit < minKbit && receivePacket(deliveryTimeout) || deliveredKbit < packetCount*frameKbit && receivePacket(silenceDuration) {
 		end = time.Now()
 	}
 	return deliveredKbit, limitedBurstKbit + limitedKbps*(end.Sub(start).Seconds()+0.02)
@@ -48,13 +52,12 @@ func (m *machine) countDeliveredKbit(t *testing.T, destination *machine, target 
 
 func (m *machine) requireLimit(t *testing.T, destination *machine, target netip.Addr, isLimited bool) {
 	t.Helper()
-	deliveredKbit, admittedKbit := m.countDeliveredKbit(t, destination, target)
+	minKbit := map[bool]float64{true: 0.8 * limitedBurstKbit, false: 2700}[isLimited]
+	deliveredKbit, admittedKbit := m.countDeliveredKbit(t, destination, target, minKbit)
 	t.Logf("%.0f kbit arrived, and the limit admits %.0f", deliveredKbit, admittedKbit)
+	require.GreaterOrEqual(t, deliveredKbit, minKbit)
 	if isLimited {
 		require.LessOrEqual(t, deliveredKbit, admittedKbit)
-		require.GreaterOrEqual(t, deliveredKbit, 0.8*limitedBurstKbit)
-	} else {
-		require.GreaterOrEqual(t, deliveredKbit, 2700.0)
 	}
 }
 

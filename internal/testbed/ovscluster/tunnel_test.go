@@ -120,16 +120,17 @@ func (m *machine) countFramesFrom(t *testing.T, marker []byte, device string) (s
 	count, stopped := 0, make(chan struct{})
 	reading.Go(func() {
 		defer unix.Close(socket)
-		for frame := make([]byte, 2048); ; {
+		for frame, flags := make([]byte, 2048), 0; t.Context().Err() == nil; {
 			select {
 			case <-stopped:
-				return
-			case <-t.Context().Done():
-				return
+				flags = unix.MSG_DONTWAIT // The queued frames still count.
 			default:
 			}
-			if length, err := unix.Read(socket, frame); err == nil && bytes.Contains(frame[:length], marker) {
+			length, _, err := unix.Recvfrom(socket, frame, flags)
+			if err == nil && bytes.Contains(frame[:length], marker) {
 				count++
+			} else if err != nil && err != unix.EINTR && flags != 0 {
+				return
 			}
 		}
 	})

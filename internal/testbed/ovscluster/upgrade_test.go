@@ -3,7 +3,6 @@ package ovscluster
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -103,8 +102,8 @@ func testUpgrade(t *testing.T, initialFeatureVersion uint32) {
 	stopStream := machines[0].startStream(t, machines[1])
 
 	runCommand := func(arguments ...string) string {
-		output, _ := exec.CommandContext(s.ctx, current, append(arguments, "--config", s.ClientConfigFile)...).CombinedOutput()
-		return string(output)
+		output, _ := s.RunClient(s.ctx, current, arguments...)
+		return output
 	}
 	waitForOutput := func(expected string, arguments ...string) {
 		require.NoError(t, cluster.WaitUntil(s.ctx, func() error {

@@ -1,0 +1,28 @@
+# Tests with real packets failed when a process stalled
+
+**Found by** CI, in `TestGatewayFailsOverWithoutControllers`. Only the end of one switch's log was kept. Its times showed that the test had ended right after the fifth subtest, and a helper of that subtest failed the parent test.
+
+**Method.** Each test ran in its own process, five to nine at once on five cores. At random times all of its processes, or a random 30% of them, got `SIGSTOP`. A stall lasted between 8% and 100% of a maximum of 0.5 to 2 s, and the mean time between two was 1 to 3 s.
+
+**Cause.** The userspace datapath reads each device through a packet socket with the default buffer of 208 KiB, which holds about 250 small packets. The tests' streams sent 1,000 a second and required that none be lost, so a switch that did not run for 250 ms failed them. The product was right in every failure below.
+
+| Test | Cause | Replacement |
+|---|---|---|
+| All with a stream: gateway failover, controller and agent faults, upgrade, adoption, metadata | That buffer. The stream also counted a packet as lost 1 s after its end. | At most 64 packets follow the last one that has arrived, and then one in 100 ms. A packet is lost only if a later one has arrived. No loss is allowed, as before. |
+| `TestGatewayFailsOverWithoutControllers` | By reading: a holder that misses three ARP probes or six probes of its switch rightly loses its gateway, and the test requires that none moves. | The userspace datapath runs in a QEMU guest too, where all processes stall together and the clock is 7.7 times slower. |
+| `TestLiveMigration` | It allowed 20 lost packets, and lost up to 13. The guest's own bridge discarded them, from the move until the test's next statement. | The streams pause for that time. They then lost none in 15 runs. |
+| All that run a command once | The cluster refused it during a stall of two controllers, or of one for a raise. | Only those two refusals are repeated. |
+| `TestBandwidthLimitsAndDisabledPorts`, `TestLimitsApplyToIPv6AndGateways` | By reading: the buffer holds about 90 of their packets, and they waited 500 ms for the rest. | A window, and the usual 30 s for the amount that must arrive. |
+| `TestConnectivity` | By reading: one ping had 500 ms. | It has 30 s, and the router's error ends the wait. |
+| All that count frames | By reading: frames that were still queued at the end did not count. | They count. |
+
+| `TestGatewayFailsOverWithoutControllers` | Failed |
+|---|---|
+| Before, without stalls | 0 of 8 |
+| Before, with stalls of up to 0.5 s | 6 of 20, each with lost packets, one in the subtest of the CI run |
+| With the window, and the same stalls | 0 of 20 |
+| In a guest, with stalls of the guest of up to 3 s | 0 of 2 |
+
+**Not chosen.** A larger buffer needs the machine's `net.core.rmem_default`, which no network namespace can set. Pinning the processes to one core makes a withheld core stall them together, but not a wait for a lock of the kernel. A longer failure timeout would be a setting of the product that only tests use.
+
+**Cost.** The gateway's test takes a guest's slot for 6 minutes, most of it idle, instead of a cluster's for 40 s.
