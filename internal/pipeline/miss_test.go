@@ -1,6 +1,7 @@
 package pipeline_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -19,29 +20,43 @@ func isDisjoint(a, b []flow.Match) bool {
 	})
 }
 
-// A miss flow would hide a flow of a lower priority, and Open vSwitch chooses freely between two of the same.
+// findShadowedRules returns those of rules that match some packets of point, and do not outrank its flow.
+func findShadowedRules(rules []flow.Rule, point flow.MissPoint) []flow.Rule {
+	return slices.DeleteFunc(slices.Clone(rules), func(rule flow.Rule) bool {
+		return rule.Table != point.Table || rule.Priority > point.Priority || isDisjoint(rule.Matches, point.Matches)
+	})
+}
+
+// A miss flow hides the flows of a lower priority, and Open vSwitch chooses freely between two of the same.
 func TestMissFlowsTakeOnlyPacketsThatAreDropped(t *testing.T) {
 	for _, featureVersion := range []uint32{intent.FeatureVersion3, intent.FeatureVersion4, intent.FeatureVersion5} {
-		dropCount := 0
+		var rules []flow.Rule
 		for _, current := range pipeline.New().Compile(slices.Values(computeGoldenView(t, featureVersion))) {
-			rule := current.Expand()
-			for _, point := range flow.MissPoints {
-				// The flow of a copy must hide only one with its own last action.
-				if copying := point.NewRule(0); point.IsCopy() && rule.Table == point.Table && rule.Priority >= copying.Priority-1 {
-					require.Equal(t, flow.Rule{Table: rule.Table, Priority: copying.Priority - 1, Matches: copying.Matches[:1], Actions: copying.Actions[1:]}, rule)
-				}
-				// In this table a drop flow with the same match already hides the lower ones, and a provider network's packets are dropped too.
-				if point.Table == flow.TableLocalSwitch {
-					if rule.Table == point.Table && (rule.Priority == point.Priority || rule.Priority == point.Priority-1) {
-						require.Empty(t, rule.Actions, "feature version %d: %s", featureVersion, rule)
-						require.True(t, rule.Priority == point.Priority || slices.Equal(rule.Matches, point.Matches), "feature version %d: %s", featureVersion, rule)
-					}
-				} else if !point.IsCopy() && rule.Table == point.Table && rule.Priority <= flow.MissPriority && !isDisjoint(rule.Matches, point.Matches) {
-					require.True(t, rule.Priority < flow.MissPriority && len(rule.Actions) == 0, "feature version %d: %s", featureVersion, rule)
-					dropCount++
-				}
-			}
+			rules = append(rules, current.Expand())
 		}
-		require.GreaterOrEqual(t, dropCount, 3)
+		for _, point := range flow.MissPoints {
+			t.Run(fmt.Sprintf("feature version %d, table %d", featureVersion, point.Table), func(t *testing.T) {
+				shadowed := findShadowedRules(rules, point)
+				if point.Table == flow.TableIPv6Neighbors && featureVersion < intent.FeatureVersion5 {
+					require.Empty(t, shadowed)
+					return
+				}
+				// Without the miss flow, this one takes all its packets, and hides the lower ones itself.
+				expected := flow.Rule{Table: point.Table, Priority: point.Priority - 1}
+				switch {
+				case point.IsCopy():
+					expected.Matches, expected.Actions = point.Matches[:1], point.NewRule(0).Actions[1:]
+				case point.Table == flow.TableLocalSwitch:
+					expected.Matches = point.Matches
+				}
+				shadowed = slices.DeleteFunc(shadowed, func(rule flow.Rule) bool {
+					// A provider network's packets are dropped at the priority of the miss flow.
+					isProviderDrop := point.Table == flow.TableLocalSwitch && rule.Priority == point.Priority && len(rule.Actions) == 0
+					return rule.Priority < expected.Priority || isProviderDrop
+				})
+				require.Len(t, shadowed, 1)
+				require.Equal(t, expected.String(), shadowed[0].String())
+			})
+		}
 	}
 }
