@@ -60,7 +60,7 @@ A port that sent within the delay of its own creation was committed without its 
 | Hold no neighbor of a tenant that has a CIDR rule | Not built. Nearly every tenant has one. |
 | Drop a first packet without an owner, and replay it | Not built. Virtual IPs have no owner, and would need a running agent. |
 | Let an address without an owner pass its connections to its first one | Not built. A deleted port's stream has none either, and would reach the next port. |
-| **Copy that packet to the agent, which writes and then clears the entry's `ct_mark`** | Chosen. The next admitted packet stores the current owners. An outbound packet misses anyway. |
+| **Copy that packet to the agent, which writes and then clears the entry's `ct_mark`** | Chosen. The next admitted packet stores the current owners. An outbound packet misses anyway. It was later [replaced](owner-of-a-replayed-connection.md), because the address's next port could inherit the entry. |
 
 No miss shows an address that passes from one port to another, or a packet through a provider network, so those changes are now urgent. A packet that precedes the agent's receipt of the port is still committed without its owner, as on a switch that holds nothing.
 

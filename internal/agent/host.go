@@ -35,6 +35,8 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 			}
 		case entry.KindHost:
 			requirements.TunnelIP = record.Host().TunnelIP
+		case entry.KindPipelineOptions:
+			requirements.HasCacheKeys = record.PipelineOptions()&entry.OptionCacheKeys != 0
 		case entry.KindProvider:
 			if requirements.Providers == nil {
 				requirements.Providers = map[uint32]entry.Provider{}

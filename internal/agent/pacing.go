@@ -231,6 +231,19 @@ func (t *table) updateLocalPorts(next *write) {
 	}
 }
 
+// examineWrite passes the changes of next that have arrived since examinePending to the scheduler, so that their
+// packets are replayed too. removed and added are the records of next.batch. It requires writeLock.
+func (t *table) examineWrite(next *write, removed, added []entry.Record) {
+	switch p := t.pacer; {
+	case next.unexaminedArrival.IsZero() || p.scheduler.IsLarge() || !p.isActive() && !p.scheduler.HasPending():
+	case len(removed)+len(added) > pacing.MaxExaminedCount:
+		p.scheduler.SetLargePending()
+	default:
+		p.previous = t.appendFlows(p.previous[:0], removed)
+		p.scheduler.SetPending(next.unexaminedArrival, &next.batch, p.previous)
+	}
+}
+
 // recordWrite follows the write of next, whose result is err. It requires writeLock.
 func (p *pacer) recordWrite(next *write, err error) {
 	if p == nil || !next.wasPending {

@@ -28,6 +28,8 @@ type write struct {
 	batch   vswitch.Batch
 	// isWholeTable means that batch.Puts is the desired table, and that the switch must be read back.
 	isWholeTable, affectsRequirements bool
+	// unexaminedArrival is the time of the oldest change that the pacer has not examined, or zero.
+	unexaminedArrival time.Time
 	// wasPending is false for a slice.
 	wasPending bool
 }
@@ -63,7 +65,7 @@ func (t *table) takeWrite() *write {
 	if next != nil {
 		next.batch.Fence, next.wasPending = t.input.GetFence(), true
 		t.updateLocalPorts(next)
-		t.pacer.takeArrivalTime()
+		next.unexaminedArrival = t.pacer.takeArrivalTime()
 		// The Probe that reports this version must also report the problems that it causes.
 		if next.affectsRequirements && t.host != nil {
 			t.host.SetRequirements(collectRequirements(t.input.Select(hasRequirements)))
@@ -91,6 +93,7 @@ func (t *table) performWrite(next *write, mode vswitch.SynchronizeMode) (differe
 			next.batch.Replaced = t.appendFlows(nil, removed)
 		}
 		err = t.target.Apply(&next.batch)
+		t.examineWrite(next, removed, added)
 	}
 	defer t.continueSlices(err)
 	t.recordResult(err)

@@ -1,10 +1,6 @@
 package flow
 
-import (
-	"fmt"
-
-	"github.com/nalora-cloud/holdfast/internal/entry"
-)
+import "github.com/nalora-cloud/holdfast/internal/entry"
 
 // The upper bits of ct_label are a connection's cache generation, and the next one is never set.
 const (
@@ -29,30 +25,4 @@ var cacheKeyFeature = feature{
 func newCacheKeyRule(table Table, offset, width int) Rule {
 	bits := getLowMask(width).shiftLeft(offset)
 	return Rule{table, priorityCacheKey, []Match{{FieldConntrackLabel, bits, bits}}, nil}
-}
-
-// NewGenerationActions returns the actions of an ICMP error that sets the cache generation of the connection which it quotes.
-// With clearsOwners, the connection gets the current owners of its addresses with its next admitted packet.
-func NewGenerationActions(zone, generation uint16, clearsOwners bool) []Action {
-	return []Action{SetField{RegisterSlot, uint64(zone)}, SetField{RegisterOwner, uint64(generation)}, commitGeneration{clearsOwners}}
-}
-
-// commitGeneration copies RegisterOwner to the generation, and with clearsOwners RegisterMark to ct_mark. No flow has it.
-type commitGeneration struct{ clearsOwners bool }
-
-func (a commitGeneration) listNestedActions() []Action {
-	actions := []Action{MoveBits{RegisterOwner, FieldConntrackLabel, generationOffset, generationWidth}}
-	if a.clearsOwners {
-		actions = append(actions, Move{RegisterMark, FieldConntrackMark})
-	}
-	return actions
-}
-
-func (a commitGeneration) appendText(text []byte) []byte {
-	text = fmt.Appendf(text, "ct(commit,zone=%s,exec(", RegisterSlot.formatBits(0, zoneWidth))
-	return append(appendActionsText(text, a.listNestedActions()), "))"...)
-}
-
-func (a commitGeneration) appendWire(buffer []byte) []byte {
-	return AppendActions(appendConntrack(buffer, conntrackCommit, RegisterSlot, noRecirculation), a.listNestedActions())
 }

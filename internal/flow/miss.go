@@ -66,9 +66,9 @@ func (v *Values) Satisfies(matches []Match) bool {
 	return !slices.ContainsFunc(matches, func(match Match) bool { return v[match.Field].And(match.Mask) != match.Value })
 }
 
-// LacksOwner reports whether one address of a reported packet's connection had no owner.
-func (v *Values) LacksOwner() bool {
-	return v[RegisterMark].Low&sourceOwnerMask == 0 || v[RegisterMark].Low&destinationOwnerMask == 0
+// LacksOwner reports whether the source of a reported packet's connection, or its destination, had no owner.
+func (v *Values) LacksOwner(isSource bool) bool {
+	return v[RegisterMark].Low>>getOwnerOffset(isSource)&destinationOwnerMask == 0
 }
 
 // NewReplayActions restores the pipeline fields of a packet that missed at p, and repeats its stage.

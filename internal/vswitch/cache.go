@@ -21,7 +21,6 @@ type Cache interface {
 	// Misses receives a rate-limited share of the packets that the tables of flow.MissPoints drop.
 	Misses() <-chan *Miss
 	// ReplayMisses passes each packet of Misses through the current table, from the stage that had dropped it.
-	// A connection that was committed without the owner of an address gets the current one.
 	ReplayMisses(misses []*Miss) error
 	// RefreshConnections makes the selected connections follow the last write before its revalidation
 	// reaches them. It works in the background and within a budget, so it may omit any of them.
@@ -56,6 +55,8 @@ type Miss struct {
 	Fields flow.Values
 	Frame  []byte
 	Time   time.Time
+	// Owner, unless nil, makes the replay store an owner that the switch lacked when it committed the packet's connection.
+	Owner *flow.OwnerUpdate
 }
 
 // Counter stands for the flows that have the table and at least the match of Rule.

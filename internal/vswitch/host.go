@@ -48,6 +48,8 @@ type Requirements struct {
 	// Providers has the provider networks of the ports, their floating IPs and the gateways, by network number.
 	Providers       map[uint32]entry.Provider
 	MetadataClients MetadataClients
+	// HasCacheKeys means that the view has entry.OptionCacheKeys.
+	HasCacheKeys bool
 }
 
 // LocalPort is a port that the intent binds to this hypervisor.

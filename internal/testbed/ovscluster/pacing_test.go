@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -245,6 +246,7 @@ func TestLargeCacheWithIPv6(t *testing.T) {
 	s := newPacedSite(t, base)
 	s.requireOnlyPacketArrives(t, heldChange{30, intenttest.Put(far.port), withChange(far.port, "hv-1", "open6", "client"), far, local})
 	s.requireOnlyPacketArrives(t, heldChange{76, intenttest.Delete(intent.KindPort, far.port.Id), intenttest.Put(far.port), local, far})
+	t.Run("FirstConnectionOfAHeldPort", func(t *testing.T) { s.openHeldConnection(t, far.port, local, far, 7000, requireReply) })
 
 	rule := &holdfastv1.SecurityRule{Id: "late", SecurityGroup: "server", Direction: "ingress", Protocol: "udp", IpVersion: 6}
 	t.Run("CachedStreamFollowsARule", func(t *testing.T) {
@@ -380,40 +382,79 @@ func TestFirstConnectionOfAHeldPortKeepsItsDirection(t *testing.T) {
 	testFirstConnectionOfAHeldPort(t)
 }
 
-func testFirstConnectionOfAHeldPort(t *testing.T) {
-	base := newSite(t)
+// newHeldPortSite returns two machines of hv-0 that only accept or only open connections, and one of hv-1.
+func newHeldPortSite(t *testing.T, base *site) (s *pacedSite, server, client, remote *machine) {
 	base.applyIntent(t, slices.Concat(newTenant("red"), newGroup("red", "server", &holdfastv1.SecurityRule{Direction: "ingress"}),
 		newGroup("red", "client", &holdfastv1.SecurityRule{Direction: "egress"}))...)
-	server, client := base.addMachine(t, 0, "red-1", "10.0.1.10", "server"), base.addMachine(t, 0, "red-1", "10.0.1.12", "client")
-	remote := base.addMachine(t, 1, "red-2", "10.0.2.11", "red-open")
+	server, client = base.addMachine(t, 0, "red-1", "10.0.1.10", "server"), base.addMachine(t, 0, "red-1", "10.0.1.12", "client")
+	remote = base.addMachine(t, 1, "red-2", "10.0.2.11", "red-open")
 	remote.waitForPing(t, server)
 	client.waitForPing(t, remote)
-	s := newPacedSite(t, base)
+	return newPacedSite(t, base), server, client, remote
+}
+
+func testFirstConnectionOfAHeldPort(t *testing.T) {
+	s, server, client, remote := newHeldPortSite(t, newSite(t))
 	for name, ends := range map[string][2]*machine{"Inbound": {remote, server}, "Outbound": {client, remote}} {
-		t.Run(name, func(t *testing.T) {
-			// An attempt can be too slow to find the port held.
-			for udpPort, isHeld := uint16(5000), false; !isHeld; udpPort++ {
-				require.Less(t, udpPort, uint16(5020), "no attempt has found the port held")
-				opener, acceptor := ends[0].openEndpoint(t, ends[0].ip, udpPort), ends[1].openEndpoint(t, ends[1].ip, udpPort)
-				s.apply(t, intenttest.Delete(intent.KindPort, remote.port.Id))
-				s.waitForRevalidation(t)
-				s.hosts[1].MustRun(t, "ovs-appctl upcall/enable-megaflows") // Nothing there may drop the packet by an earlier table.
-				missCount := s.countMisses(t, "")
-				s.apply(t, s.moveUnusedPort())
-				version, err := s.Commit(s.ctx, intenttest.Put(remote.port))
-				require.NoError(t, err)
-				s.waitForInput(t, version)
-				require.NoError(t, s.Agents[1].WaitForVersion(s.ctx, version))
-				_, err = opener.WriteToUDPAddrPort(nil, acceptor.address) // A second packet would repair the entry.
-				require.NoError(t, err)
-				require.NoError(t, acceptor.SetReadDeadline(time.Now().Add(deliveryTimeout)))
-				_, err = acceptor.Read(make([]byte, 1))
-				require.NoError(t, err)
-				require.NoError(t, s.WaitForVersion(s.ctx, version))
-				s.waitForRevalidation(t)
-				require.True(t, acceptor.canReach(t, opener, deliveryTimeout), "the reply has not arrived")
-				isHeld = s.countMisses(t, "") > missCount
-			}
+		t.Run(name, func(t *testing.T) { s.openHeldConnection(t, remote.port, ends[0], ends[1], 5000, requireReply) })
+		if qemutest.IsGuest() {
+			continue // The reply has shown that this datapath stores the owner too.
+		}
+		t.Run(name+"EndsWithItsOwner", func(t *testing.T) {
+			s.openHeldConnection(t, remote.port, ends[0], ends[1], 6000, func(t *testing.T, opener, acceptor *endpoint) {
+				s.recreatePort(t, remote, "red-open")
+				require.False(t, acceptor.canReach(t, opener, silenceDuration), "the next port with the address has inherited the connection")
+				opener.requireExchange(t, acceptor)
+			})
 		})
 	}
+}
+
+// An agent of release 4 misreads a conntrack entry with a label.
+func TestLargeCacheSetsNoLabelBeforeTheRaise(t *testing.T) {
+	clustertest.RunInParallel(t)
+	base := newSiteWithOptions(t, cluster.Options{FeatureVersion: intent.FeatureVersion4})
+	base.startAgents(t)
+	s, _, client, remote := newHeldPortSite(t, base)
+	s.openHeldConnection(t, remote.port, client, remote, 5000, requireReply)
+	s.apply(t, withChange(client.port, "hv-0", "client", "server")) // This selects all connections of its zone.
+	s.waitForRevalidation(t)
+	entries := s.hosts[0].MustRun(t, "ovs-appctl dpctl/dump-conntrack")
+	require.Contains(t, entries, "sport=5000")
+	require.NotContains(t, entries, "labels=")
+}
+
+func requireReply(t *testing.T, opener, acceptor *endpoint) {
+	require.True(t, acceptor.canReach(t, opener, deliveryTimeout), "the reply has not arrived")
+}
+
+// openHeldConnection calls check after the first packet of each connection, until one has found port held. An attempt can be too slow for that.
+func (s *pacedSite) openHeldConnection(t *testing.T, port *holdfastv1.Port, source, destination *machine, firstUDPPort uint16, check func(t *testing.T, opener, acceptor *endpoint)) {
+	for udpPort, isHeld := firstUDPPort, false; !isHeld; udpPort++ {
+		require.Less(t, udpPort, firstUDPPort+20, "no attempt has found the port held")
+		opener, acceptor := source.openEndpoint(t, source.ip, udpPort), destination.openEndpoint(t, destination.ip, udpPort)
+		isHeld = s.sendFirstPacket(t, port, opener, acceptor)
+		check(t, opener, acceptor)
+	}
+}
+
+// sendFirstPacket creates the port of hv-1 again, and sends one packet. It reports whether the agent of hv-0 still held that port's flows.
+func (s *pacedSite) sendFirstPacket(t *testing.T, port *holdfastv1.Port, opener, acceptor *endpoint) (isHeld bool) {
+	s.apply(t, intenttest.Delete(intent.KindPort, port.Id))
+	s.waitForRevalidation(t)
+	s.hosts[1].MustRun(t, "ovs-appctl upcall/enable-megaflows") // Nothing there may drop the packet by an earlier table.
+	missCount := s.countMisses(t, "")
+	s.apply(t, s.moveUnusedPort())
+	version, err := s.Commit(s.ctx, intenttest.Put(port))
+	require.NoError(t, err)
+	s.waitForInput(t, version)
+	require.NoError(t, s.Agents[1].WaitForVersion(s.ctx, version))
+	_, err = opener.WriteToUDPAddrPort(nil, acceptor.address) // A second packet would repair the entry.
+	require.NoError(t, err)
+	require.NoError(t, acceptor.SetReadDeadline(time.Now().Add(deliveryTimeout)))
+	_, err = acceptor.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.NoError(t, s.WaitForVersion(s.ctx, version))
+	s.waitForRevalidation(t)
+	return s.countMisses(t, "") > missCount
 }

@@ -37,8 +37,20 @@ func (l *link) advanceCacheGeneration() {
 	l.cacheGeneration = 1 + cmp.Or(l.cacheGeneration, rand.N[uint16](flow.MaxCacheGeneration))%flow.MaxCacheGeneration
 }
 
+// getCacheGeneration returns 0 below feature version 5. No megaflow matches ct_label there, and an
+// agent of release 4, to which a downgrade is still possible, misreads an entry with a label. It requires mutex.
+func (s *Switch) getCacheGeneration() uint16 {
+	if !s.getRequirements().HasCacheKeys {
+		return 0
+	}
+	return s.link.cacheGeneration
+}
+
 // RefreshConnections implements vswitch.Cache.
 func (s *Switch) RefreshConnections(selectors []vswitch.ConnectionSelector) {
+	if !s.getRequirements().HasCacheKeys {
+		return
+	}
 	select {
 	case s.refreshes <- selectors:
 	default:
@@ -127,7 +139,7 @@ func (s *Switch) setGenerations(zone uint16, connections []vswitch.TrackedConnec
 	if s.link == nil {
 		return errDisconnected
 	}
-	actions := flow.NewGenerationActions(zone, s.link.cacheGeneration, false)
+	actions := flow.ConnectionUpdate{Zone: zone, Generation: s.getCacheGeneration()}.NewActions()
 	return s.link.SendPacketBatch(len(connections), func(index int) ([]flow.Action, []byte) {
 		return actions, responder.EncodeConnectionError(connections[index].Connection)
 	})

@@ -135,10 +135,8 @@ func (s *Switch) ReplayMisses(misses []*vswitch.Miss) error {
 func (s *Switch) appendReplay(packets []openflow.PacketOut, miss *vswitch.Miss) []openflow.PacketOut {
 	point := flow.MissPoints[slices.IndexFunc(flow.MissPoints, func(point flow.MissPoint) bool { return point.Table == miss.Table })]
 	if miss.Fields[flow.FieldConntrackState].Low&flow.StateTracked != 0 {
-		// The rules precede the commit, so a packet that they have dropped has not stored its owners.
-		clearsOwners := point.Table != flow.TableGroups && miss.Fields.LacksOwner()
-		actions := flow.NewGenerationActions(uint16(miss.Fields[flow.FieldConntrackZone].Low), s.link.cacheGeneration, clearsOwners)
-		if message := responder.EncodePacketError(miss.Frame); message != nil {
+		actions := flow.ConnectionUpdate{Zone: uint16(miss.Fields[flow.FieldConntrackZone].Low), Generation: s.getCacheGeneration(), Owner: miss.Owner}.NewActions()
+		if message := responder.EncodePacketError(miss.Frame); message != nil && actions != nil {
 			packets = append(packets, openflow.PacketOut{InPort: flow.PortAgent, Actions: actions, Frame: message})
 		}
 	}

@@ -32,6 +32,8 @@ type missMatcher struct {
 	written []*change
 	// isReplayed has a hash of each frame that was replayed since the last of those. It ends the loop of a packet that misses again.
 	isReplayed map[uint64]bool
+	// unexaminedWriteTime is that of the last write whose flows are unknown. It may have replaced any earlier addition.
+	unexaminedWriteTime time.Time
 }
 
 func getSlot(miss *vswitch.Miss) uint16 { return uint16(miss.Fields[flow.RegisterSlot].Low) }
@@ -131,7 +133,31 @@ func (s *Scheduler) claimReplay(miss *vswitch.Miss) bool {
 		return false
 	}
 	s.misses.isReplayed[hash] = true
+	miss.Owner = s.findOwnerUpdate(miss)
 	return true
+}
+
+// findOwnerUpdate returns nil unless the connection of miss was committed without an owner that has been written since.
+// A port that the agent has received after the packet is a later owner of that address, and must not get the connection.
+func (s *Scheduler) findOwnerUpdate(miss *vswitch.Miss) *flow.OwnerUpdate {
+	// The rules precede the commit, so a packet that they have dropped has not stored its owners.
+	if miss.Table == flow.TableGroups || miss.Fields[flow.FieldConntrackZone].Low != uint64(getSlot(miss)) {
+		return nil
+	}
+	for _, isSource := range [...]bool{true, false} {
+		if !miss.Fields.LacksOwner(isSource) {
+			continue
+		}
+		for _, written := range s.misses.written {
+			if miss.Time.Before(written.arrival) || written.arrival.Before(s.misses.unexaminedWriteTime) {
+				continue
+			}
+			if address, found := getNeighborAddress(written); found && miss.Fields.Satisfies([]flow.Match{address.NewConnectionMatch(isSource)}) {
+				return &flow.OwnerUpdate{Network: s.ports.bySlot[getSlot(miss)].network, Address: address, IsSource: isSource}
+			}
+		}
+	}
+	return nil
 }
 
 // releaseMisses returns the packets that have waited for the write of batch.
@@ -142,6 +168,9 @@ func (s *Scheduler) releaseMisses(now time.Time, batch *vswitch.Batch) []*vswitc
 	m.written = slices.DeleteFunc(m.written, func(written *change) bool {
 		return !now.Before(written.replayEnd) || s.changes[written.put.Key] != nil
 	})
+	if batch == nil || s.isLarge {
+		m.unexaminedWriteTime = now
+	}
 	if batch == nil {
 		return nil
 	}

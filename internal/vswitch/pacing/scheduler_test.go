@@ -271,6 +271,31 @@ func TestPacketThatLacksAPendingFlowGetsIt(t *testing.T) {
 	}
 }
 
+func TestConnectionGetsOnlyTheOwnerThatPrecededItsPacket(t *testing.T) {
+	successor := []flow.Flow{flow.NewNeighbor(1, entry.Neighbor{IP: 100, MAC: 101})}
+	address, _ := successor[0].Expand().GetPortAddress()
+	for name, test := range map[string]struct {
+		beforeWrite func(f *fixture)
+		expected    *flow.OwnerUpdate
+	}{
+		"same owner":  {func(*fixture) {}, &flow.OwnerUpdate{Network: 1, Address: address, IsSource: true}},
+		"later owner": {func(f *fixture) { f.batch.Puts = successor; f.SetPending(f.now, &f.batch, nil) }, nil},
+		"large write": {func(f *fixture) { f.SetLargePending() }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			require.False(t, f.change(nil, newNeighbor(1, 100)))
+			miss := newMiss(flow.TableOwnerCheck, 1, map[flow.Field]uint64{flow.FieldConntrackSourceIP: 100, flow.FieldConntrackZone: 1, flow.RegisterMark: 7})
+			miss.Time = f.now
+			require.False(t, f.AddMiss(miss))
+			f.now = f.now.Add(time.Millisecond)
+			test.beforeWrite(f)
+			require.Equal(t, []*vswitch.Miss{miss}, f.RecordWrite(f.now, &f.batch))
+			require.Equal(t, test.expected, miss.Owner)
+		})
+	}
+}
+
 func TestWholeStreamToANewLocalPortIsReplayedUntilTheRevalidation(t *testing.T) {
 	f := newFixture()
 	require.True(t, f.change(nil, []flow.Flow{flow.NewLocalMAC(entry.PortMAC{Slot: 1, Network: 1, MAC: 100})}))
