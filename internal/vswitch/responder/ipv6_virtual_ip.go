@@ -107,8 +107,9 @@ func (r *Responder) learnFromIPv6Port(packet *Packet) error {
 	isChanged, err := r.learnIPv6Holder(local, port.network, holder)
 	announcement := encodeIPv6Announcement(holder, message.flags&flagRouter)
 	if !isChanged && !message.destination.ip.Addr().IsMulticast() {
-		return errors.Join(err, r.sendToHosts(local, port.network, askers, announcement))
+		return errors.Join(err, r.sendToHosts(local, port.network, askers, encodeAnswer(announcement)))
 	}
+	r.recordClaim(key)
 	_, guestErr := r.sendToIPv6Guests(local, port.network, port.mac, announcement)
 	err = errors.Join(err, guestErr, r.sendToHosts(local, port.network, r.listDomainHosts(port.network), announcement))
 	// The switch passes the guest's own multicast to a physical network.
@@ -131,12 +132,13 @@ func (r *Responder) learnFromIPv6Tunnel(packet *Packet) error {
 	if !network.mayHold(key, message.target.mac) {
 		return nil
 	}
-	isChanged, err := r.learnIPv6Holder(local, key.Network, message.target)
+	isChanged, err := r.learnRemoteHolder(packet, key, message.target.mac)
 	if !isChanged || err != nil {
 		return err
 	}
-	_, err = r.sendToIPv6Guests(local, key.Network, message.target.mac, packet.Frame)
-	return err
+	err = r.announceGateway(local, key.Network, message.target)
+	_, guestErr := r.sendToIPv6Guests(local, key.Network, message.target.mac, replaceSourceMAC(packet.Frame, message.target.mac))
+	return errors.Join(err, guestErr)
 }
 
 // refreshIPv6Flow is refreshFlow for IPv6.

@@ -40,6 +40,9 @@ type learnedFlow struct {
 	// packetCount is the switch's counter, which has not changed for idleAge ticks.
 	packetCount uint64
 	idleAge     int
+	// Until tickCount reaches claimEndTick, an answer with another holder is ignored. conflictingHost has sent the last one, or is 0.
+	claimEndTick    int
+	conflictingHost entry.IP
 }
 
 // query is an open question for the holder of an address.
@@ -237,7 +240,7 @@ func (r *Responder) refreshLearned(local *localView) (err error) {
 		network := r.readNetworkView(number)
 		for key, learned := range flows {
 			learned.age, learned.idleAge = learned.age+1, learned.idleAge+1
-			err = errors.Join(err, r.refreshFlow(local, network, key, learned))
+			err = errors.Join(err, r.repeatIgnoredProbe(local, key, learned), r.refreshFlow(local, network, key, learned))
 		}
 		if len(flows) == 0 {
 			delete(r.learned, number)

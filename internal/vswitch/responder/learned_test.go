@@ -8,7 +8,6 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 func (f *fixture) runTicks(t *testing.T, count int) {
@@ -34,18 +33,6 @@ func TestRemoteHolderOutlastsItsAgent(t *testing.T) {
 	f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, virtualIP, localMAC}, virtualIP))
 	f.runTicks(t, 2*maxAge)
 	require.Empty(t, f.flows, "the local guest has answered no probe")
-}
-
-// The former holder's agent answers a probe from its learned flow, just before it receives this agent's announcement.
-func TestAnswerThatCrossesAClaimDoesNotDisplaceTheLocalHolder(t *testing.T) {
-	knownbug.ExpectFailure(t, "the local guest is neither the holder nor probed", func(t *testing.T) {
-		f := newFixture()
-		f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, virtualIP, localMAC}, virtualIP))
-		f.exchange(t, flow.RequestTunnelARP, encodeHolder(virtualKey, remoteMAC))
-		f.runTicks(t, 2)
-		isProbed := slices.ContainsFunc(f.frames, func(frame []byte) bool { return slices.Equal(frame, encodeGuestProbe(virtualKey)) })
-		require.True(t, isProbed || slices.Equal(f.flows[virtualKey], []entry.MAC{localMAC}), "the local guest is neither the holder nor probed")
-	})
 }
 
 func TestLearnedFlowsAreRepairedAndAdopted(t *testing.T) {

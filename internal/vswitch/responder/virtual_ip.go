@@ -14,7 +14,7 @@ import (
 //
 //	sender IP  target IP  meaning
 //	0          address    a probe, which asks for the holder
-//	address    address    an announcement, which names the holder by its port's own MAC
+//	address    address    an announcement, which names the holder by its port's own MAC. From agentMAC it answers a probe.
 //	0          0          an invitation to probe the sender for every address that its guests may hold
 //	address    0          a delivery: the migrating port with the frame's source MAC receives for the address with the sender MAC
 
@@ -67,8 +67,9 @@ func (r *Responder) learnFromPort(packet *Packet) error {
 	isChanged, learnErr := r.learnHolder(holder)
 	announcement := encodeARPRequest(holder, holder.IP)
 	if !isChanged && target != sender.IP {
-		return errors.Join(err, learnErr, r.sendToHosts(local, port.network, askers, announcement))
+		return errors.Join(err, learnErr, r.sendToHosts(local, port.network, askers, encodeAnswer(announcement)))
 	}
+	r.recordClaim(getKey(holder))
 	// The former holder's switch answers a physical network's requests until its agent knows better.
 	err = errors.Join(err, learnErr, r.sendToHosts(local, port.network, r.listDomainHosts(port.network), announcement), r.announceToGuests(local, []Neighbor{holder}))
 	if local.isProvider(port.network) {
@@ -97,7 +98,7 @@ func (r *Responder) learnFromTunnel(packet *Packet) error {
 	case sender.IP != target || !network.isCandidate(target, sender.MAC):
 		return nil
 	}
-	isChanged, err := r.learnHolder(sender)
+	isChanged, err := r.learnRemoteHolder(packet, getKey(sender), sender.MAC)
 	if !isChanged || err != nil {
 		return err
 	}
@@ -143,8 +144,7 @@ func (r *Responder) sendDeliveries(local *localView, migration entry.PortMigrati
 		if target == 0 {
 			break // The migration has just ended.
 		}
-		frame := encodeARPRequest(Neighbor{IP: key.IP, MAC: learned.macs[0]}, 0)
-		copy(frame[len(broadcastMAC.AsSlice()):], migration.MAC.AsSlice())
+		frame := replaceSourceMAC(encodeARPRequest(Neighbor{IP: key.IP, MAC: learned.macs[0]}, 0), migration.MAC)
 		err = errors.Join(err, r.sendToHosts(local, migration.Network, []entry.IP{target}, frame))
 	}
 	return err
@@ -153,7 +153,7 @@ func (r *Responder) sendDeliveries(local *localView, migration entry.PortMigrati
 // answerProbe asks the guests only if no local one has recently confirmed the address, so that their load does not grow with the askers.
 func (r *Responder) answerProbe(local *localView, network *networkView, key flow.LearnedKey, asker entry.IP) error {
 	if learned := r.learned[key.Network][key]; learned != nil && learned.age <= refreshAge && local.findPort(key.Network, learned.macs[0]) != nil {
-		return r.sendToHosts(local, key.Network, []entry.IP{asker}, encodeHolder(key, learned.macs[0]))
+		return r.sendToHosts(local, key.Network, []entry.IP{asker}, encodeAnswer(encodeHolder(key, learned.macs[0])))
 	}
 	if len(local.selectSlots(key.Network, func(port *localPort) bool { return network.mayHold(key, port.mac) })) == 0 {
 		return nil
