@@ -49,3 +49,13 @@ The first veth pair ended with the agent. On the userspace datapath that cost tu
 | **A permanent pair, and the agent copies frames to a tap device in the namespace** | Chosen. A restart changes no device of the host, and eight of them lost no packet. |
 
 The copying ends with the process, so a dying namespace can refuse no connection, and the listener's mark is gone. The price is that a request which is open when the agent is killed gets no reset, and waits for the guest's timeout.
+
+The next agent now sends that reset:
+
+| Option | Result |
+|---|---|
+| Withhold the ACK of a request until its response, so that the guest retransmits it | Not built. A request above the initial window would stall, and an interrupted response is not covered. |
+| A kernel path from the namespace to the pair, for the resets of the closing sockets | Not built. The dying namespace would refuse connections again. |
+| **An empty file for each open connection in the runtime directory. The next agent connects to each from port 80.** | Chosen. The guest answers the SYN with an ACK, and the kernel resets the connection with that sequence number. |
+
+`TestNextAgentResetsTheOpenMetadataRequests` covers both families. A connection that the kernel has established and the proxy has not yet accepted has no file.

@@ -36,16 +36,18 @@ type Link struct {
 	pair      *devicePair
 	namespace *netns.Namespace
 	tap       *os.File
+	abandoned []netip.AddrPort
 	hasFailed atomic.Bool
 }
 
 // NewLink reuses or creates the Device for bridge in the calling thread's namespace. It needs CAP_SYS_ADMIN, CAP_NET_ADMIN and CAP_NET_RAW.
-func NewLink(bridge string) (*Link, error) {
+// It resets the connections of abandoned, which is a result of Proxy.TakeAbandoned.
+func NewLink(bridge string, abandoned []netip.AddrPort) (*Link, error) {
 	pair, err := openDevicePair(bridge)
 	if err != nil {
 		return nil, err
 	}
-	link := &Link{Device: pair.name, pair: pair}
+	link := &Link{Device: pair.name, pair: pair, abandoned: abandoned}
 	if link.namespace, err = netns.New(); err != nil {
 		pair.close()
 		return nil, fmt.Errorf("create a network namespace: %w", err)
@@ -88,6 +90,11 @@ func (l *Link) configureIPv6(tap *netlink.Tuntap) error {
 }
 
 func (l *Link) addListener(network string, address netip.Addr) error {
+	for _, remote := range l.abandoned {
+		if remote.Addr().Is4() == address.Is4() {
+			resetAbandoned(address, remote)
+		}
+	}
 	var config net.ListenConfig
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), network, netip.AddrPortFrom(address, flow.MetadataTCPPort).String())

@@ -51,6 +51,8 @@ type Config struct {
 	Secret []byte
 	// TLS may be nil.
 	TLS *tls.Config
+	// ConnectionDirectory records the open connections for the next process, unless it is "". Its parent must exist.
+	ConnectionDirectory string
 }
 
 // Proxy is safe for concurrent use.
@@ -60,6 +62,7 @@ type Proxy struct {
 	server    *http.Server
 	transport *http.Transport
 	clients   clientTable
+	records   connectionRecords
 	warnings  rate.Sometimes
 }
 
@@ -68,11 +71,12 @@ type connectionKey struct{}
 // NewProxy returns a proxy without clients.
 func NewProxy(config Config, logger *slog.Logger) *Proxy {
 	p := &Proxy{config: config, logger: logger, warnings: rate.Sometimes{Interval: warningInterval}}
+	p.records.directory = config.ConnectionDirectory
 	// An idle connection that the upstream closes would fail a POST, which cannot be repeated.
 	p.transport = &http.Transport{TLSClientConfig: config.TLS, DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Second}
 	p.server = &http.Server{
 		Handler: http.HandlerFunc(p.handleRequest), ReadTimeout: readTimeout, WriteTimeout: writeTimeout, MaxHeaderBytes: maxRequestBytes,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug), ConnState: p.records.recordState,
 		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, accepted)
 		},
@@ -92,6 +96,7 @@ func (p *Proxy) Serve(listener *net.TCPListener) {
 
 // Close ends the listeners and the connections.
 func (p *Proxy) Close() {
+	p.records.isClosed.Store(true)
 	p.clients.close()
 	_ = p.server.Close() // It only fails to close a listener.
 	p.transport.CloseIdleConnections()

@@ -65,7 +65,7 @@ func (s *Switch) maintainMetadataPort(database *database, bridge *bridgeRow, isO
 	if port.proxy != nil && port.link == nil {
 		var link *metadata.Link
 		if err := control.RunInNamespace(s.config.RunDirectory, func() (err error) {
-			link, err = metadata.NewLink(s.config.Bridge)
+			link, err = metadata.NewLink(s.config.Bridge, port.proxy.TakeAbandoned())
 			return err
 		}); err != nil {
 			return fmt.Errorf("cannot start the metadata proxy: %w", err)

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -175,7 +176,9 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.maintenanceSignal, s.maintenance.filter.TableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
 	s.health.Store(&vswitch.Health{})
 	if config.Metadata != nil {
-		s.metadata.proxy = metadata.NewProxy(*config.Metadata, logger)
+		proxyConfig := *config.Metadata
+		proxyConfig.ConnectionDirectory = filepath.Join(config.RuntimeDirectory, "metadata-"+config.Bridge)
+		s.metadata.proxy = metadata.NewProxy(proxyConfig, logger)
 	}
 	s.misses, s.refreshes = make(chan *vswitch.Miss, packetQueueLength), make(chan []vswitch.ConnectionSelector, refreshQueueLength)
 	s.observation, s.auxiliaryErrors = &observation{}, map[auxiliaryTask]string{}
