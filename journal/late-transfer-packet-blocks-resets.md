@@ -20,4 +20,4 @@ Each of those connections had `IP_CT_TCP_FLAG_MAXACK_SET` in the target's entry.
 
 **Cost.** Seven more walks of the kernel's conntrack table after a port has arrived, and at most one a second while it arrives, with at most a fifth of a core.
 
-**Limits.** A reset between a late packet and the next repair is dropped; the other end gets a new one when it next sends. The schedule does not survive a restart of the agent. The userspace datapath has no such state.
+**Limits.** A reset between a late packet and the next repair is dropped; the other end gets a new one when it next sends. A restarted agent begins the schedule again, for the zones in `repairs-BRIDGE.json` in its runtime directory. The userspace datapath has no such state.

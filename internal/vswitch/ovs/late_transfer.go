@@ -2,6 +2,10 @@ package ovs
 
 import (
 	"context"
+	"encoding/json"
+	"maps"
+	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +27,24 @@ type lateRepairs struct {
 	mutex sync.Mutex
 	// ages has the ticks since the last call of addZones for each zone.
 	ages map[uint16]int
+	// path, unless it is "", has the keys of ages for the next agent.
+	path string
+}
+
+// loadZones starts the schedule again for the zones that an earlier agent has left in the file at path.
+func (r *lateRepairs) loadZones(path string) {
+	var zones []uint16
+	if content, err := os.ReadFile(path); err == nil && json.Unmarshal(content, &zones) == nil {
+		r.addZones(zones)
+	}
+	r.path = path
+}
+
+// saveZones requires mutex. After a failure, only a restart of the agent within maxLateRepairAge loses repairs.
+func (r *lateRepairs) saveZones() {
+	if r.path != "" {
+		_ = writeRuntimeFile(r.path, slices.Sorted(maps.Keys(r.ages)))
+	}
 }
 
 func (r *lateRepairs) addZones(zones []uint16) {
@@ -31,8 +53,12 @@ func (r *lateRepairs) addZones(zones []uint16) {
 	if r.ages == nil {
 		r.ages = map[uint16]int{}
 	}
+	previousCount := len(r.ages)
 	for _, zone := range zones {
 		r.ages[zone] = 0
+	}
+	if len(r.ages) > previousCount {
+		r.saveZones()
 	}
 }
 
@@ -40,6 +66,7 @@ func (r *lateRepairs) addZones(zones []uint16) {
 func (r *lateRepairs) advanceTick() (dueZones []uint16) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	previousCount := len(r.ages)
 	for zone, age := range r.ages {
 		age++
 		if r.ages[zone] = age; age&(age-1) == 0 {
@@ -48,6 +75,9 @@ func (r *lateRepairs) advanceTick() (dueZones []uint16) {
 		if age == maxLateRepairAge {
 			delete(r.ages, zone)
 		}
+	}
+	if len(r.ages) < previousCount {
+		r.saveZones()
 	}
 	return dueZones
 }

@@ -2,6 +2,7 @@ package ovs
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,4 +25,18 @@ func TestZoneIsRepairedAtDoublingIntervalsAfterItsLastTransfer(t *testing.T) {
 		})
 		require.Equal(t, map[uint16][]int{1: {1, 2, 4, 8, 16, 32, 64}, 2: {1, 2, 3, 4, 6, 10, 18, 34, 66}}, repairSeconds)
 	})
+}
+
+func TestNextAgentRepairsTheZonesWithAnUnfinishedSchedule(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "repairs.json")
+	var first, second lateRepairs
+	first.loadZones(path)
+	first.addZones([]uint16{1})
+	first.advanceTick()
+	first.addZones([]uint16{2})
+	for range maxLateRepairAge - 1 {
+		first.advanceTick()
+	}
+	second.loadZones(path)
+	require.Equal(t, []uint16{2}, second.advanceTick())
 }

@@ -175,6 +175,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s := &Switch{config: config, logger: logger, file: file, invalidated: make(chan struct{}, 1)}
 	s.maintenanceSignal, s.maintenance.filter.TableName = make(chan struct{}, 1), "holdfast-"+config.Bridge
 	s.health.Store(&vswitch.Health{})
+	s.lateRepairs.loadZones(filepath.Join(config.RuntimeDirectory, "repairs-"+config.Bridge+".json"))
 	if config.Metadata != nil {
 		proxyConfig := *config.Metadata
 		proxyConfig.ConnectionDirectory = filepath.Join(config.RuntimeDirectory, "metadata-"+config.Bridge)
