@@ -76,20 +76,23 @@ func (s *site) waitForRevalidation(t *testing.T) {
 	}
 }
 
+// hasRetainedInput reports whether the runtime directory of the agent of hv-0 has a delta with version or a later one.
+func (s *site) hasRetainedInput(t *testing.T, version uint64) bool {
+	content, err := os.ReadFile(filepath.Join(s.Agents[0].RuntimeDirectory, "input.v1"))
+	require.NoError(t, err)
+	reader := protocol.NewReader(bytes.NewReader(content), protocol.MaxControllerFrameSize)
+	for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {
+		var delta protocol.Delta
+		if frame.Type == protocol.TypeDelta && delta.UnmarshalVT(frame.Payload) == nil && delta.Version >= version {
+			return true
+		}
+	}
+	return false
+}
+
 // waitForInput returns when the agent of hv-0 has received version, which its switch may still lack.
 func (s *site) waitForInput(t *testing.T, version uint64) {
-	ovstest.WaitUntil(t, "the agent has retained the change", func() bool {
-		content, err := os.ReadFile(filepath.Join(s.Agents[0].RuntimeDirectory, "input.v1"))
-		require.NoError(t, err)
-		reader := protocol.NewReader(bytes.NewReader(content), protocol.MaxControllerFrameSize)
-		for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {
-			var delta protocol.Delta
-			if frame.Type == protocol.TypeDelta && delta.UnmarshalVT(frame.Payload) == nil && delta.Version >= version {
-				return true
-			}
-		}
-		return s.getSwitch(t, 0).Version >= version
-	})
+	ovstest.WaitUntil(t, "the agent has retained the change", func() bool { return s.hasRetainedInput(t, version) || s.getSwitch(t, 0).Version >= version })
 }
 
 // pacedSite has a large cache on hv-0, and a third hypervisor without a switch.

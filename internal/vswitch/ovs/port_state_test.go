@@ -13,6 +13,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/bench/ovstest"
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
@@ -108,5 +109,38 @@ func TestLinkThatGoesDownWithoutTheDatabaseIsNoticed(t *testing.T) {
 		f.waitUntilPortsAreUsable()
 		namespace.MustRun(t, "ip link delete vif")
 		f.waitForProblem(vswitch.ScopePort, "interface vif is down")
+	})
+}
+
+// The flows take a live port for one without the mark, and drop its packets.
+func TestInterfaceWithAForcedBFDStateIsUnusable(t *testing.T) {
+	knownbug.ExpectFailure(t, "the port counts as usable", func(t *testing.T) {
+		f := newOwnedFixture(t, newRequirements(1))
+		f.addInterface(3, "port-1", "up")
+		f.waitUntilPortsAreUsable()
+		f.host.MustRun(t, "ovs-vsctl --timeout=60 wait-until Interface vif3 bfd_status:forwarding=false")
+		f.host.MustRun(t, "ovs-appctl bfd/set-forwarding vif3 true")
+		f.host.MustRun(t, "ovs-vsctl --timeout=60 wait-until Interface vif3 bfd_status:forwarding=true")
+		require.Equal(t, []uint16{1}, f.Inspect(newRequirements(1)).UnusableSlots, "the port counts as usable")
+	})
+}
+
+// Without the Linux bridge, the veth equals one whose peer a program of the host uses directly.
+func TestHybridPortThatLeavesItsLinuxBridgeIsUnusable(t *testing.T) {
+	knownbug.ExpectFailure(t, "the port counts as usable", func(t *testing.T) {
+		namespace := ovstest.NewNamespace(t)
+		f := newClosedFixtureInNamespace(t, namespace)
+		f.reopenSwitch()
+		f.SetRequirements(newRequirements(1))
+		f.synchronizeTable(newFence(1, 1), newNeighbors(3))
+		namespace.MustRun(t, "ip link add qbr up type bridge")
+		for device, peer := range map[string]string{"qvb": "qvo", "tap": "guest"} {
+			namespace.MustRun(t, "ip link add %s up master qbr type veth peer name %s", device, peer)
+			namespace.MustRun(t, "ip link set %s up", peer)
+		}
+		f.host.MustRun(t, "ovs-vsctl add-port br-int qvo -- set Interface qvo external_ids:iface-id=port-1")
+		f.waitUntilPortsAreUsable()
+		namespace.MustRun(t, "ip link set qvb nomaster")
+		require.Equal(t, []uint16{1}, f.Inspect(newRequirements(1)).UnusableSlots, "the port counts as usable")
 	})
 }
