@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -67,8 +68,23 @@ func (f *fixture) getFirstSwitch() (epoch, flowCount uint64) {
 	return switches[0].Epoch, switches[0].FlowCount
 }
 
+// leadership is the Raft term and the epoch of hv-0.
+type leadership struct{ term, epoch uint64 }
+
+// readLeadership waits for a leader and a master.
+func (f *fixture) readLeadership() leadership {
+	f.requireNoError(f.fleet.WaitForVersion(f.ctx, 1))
+	status := f.waitForStatus(f.Controllers[0], (*holdfastv1.GetStatusResponse).GetHasQuorum)
+	epoch, _ := f.getFirstSwitch()
+	return leadership{status.Term, epoch}
+}
+
 func TestTableOf60000PortsIsListedWithinOneSession(t *testing.T) {
 	f := startFixture(t, cluster.Options{VoterCount: 1})
+	// This test computes far more than the others, and asserts no speed.
+	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
+	defer cancel()
+	f.ctx = ctx
 	f.startFleet(1)
 	f.applyManyPorts(intent.MaxPortsPerHypervisor - 2) // The fleet has one port, and one follows.
 	desired := f.streamFlows(f.Controllers[0], true, func() {})
@@ -92,18 +108,26 @@ func TestConcurrentListingsAreWholeOrRefused(t *testing.T) {
 	f.startFleet(1)
 	f.applyManyPorts(4000)
 	expected := f.streamFlows(f.Controllers[0], true, func() {})
-	var calls sync.WaitGroup
 	outcomes := make([]string, 90)
 	services := []stubs{f.dial(f.Controllers[0]), f.dial(f.Controllers[1]), f.dial(f.Controllers[2])}
-	for index := range outcomes {
-		calls.Go(func() {
-			response, err := tryCall(f, services[index%len(services)].ListFlows, &holdfastv1.ListFlowsRequest{Hypervisor: "hv-0"})
-			if outcomes[index] = apiserver.GetOutcome(err); err == nil {
-				assert.True(t, slices.Equal(expected, response.Flows))
-			}
-		})
-	}
-	calls.Wait()
+	// A failover ends the listings in progress, so the errors of such a round are not checked. Its tables are.
+	f.waitUntil(func() error {
+		before := f.readLeadership()
+		var calls sync.WaitGroup
+		for index := range outcomes {
+			calls.Go(func() {
+				response, err := tryCall(f, services[index%len(services)].ListFlows, &holdfastv1.ListFlowsRequest{Hypervisor: "hv-0"})
+				if outcomes[index] = apiserver.GetOutcome(err); err == nil {
+					assert.True(t, slices.Equal(expected, response.Flows))
+				}
+			})
+		}
+		calls.Wait()
+		if after := f.readLeadership(); after != before {
+			return fmt.Errorf("the listings began at %+v and ended at %+v", before, after)
+		}
+		return nil
+	})
 	require.Contains(t, outcomes, "ok")
 	require.Subset(t, []string{"ok", apiserver.ReasonOverloaded}, outcomes)
 }
