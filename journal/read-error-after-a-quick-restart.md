@@ -8,6 +8,8 @@
 
 **Fix.** It asks only after 1.5 s, in which it answers nobody. By then a leader without a quorum has stepped down, and its followers have forgotten it.
 
-**Cost.** A start that meets a read error takes 1.5 s longer.
+That was not enough. Repeats of the test with injected stalls showed that a leader which stalls for most of the 1.5 s still claims to lead, because its timeouts omit its stalls. The controller now also asks every other member, and needs answers from a majority of the running voters. That depends on no clock.
 
-**Test.** `TestUnreadableDirectoryIsKeptAfterAQuickRestart`.
+**Cost.** A start that meets a read error takes 1.5 s longer, and 3 s more if a member is silent.
+
+**Tests.** `TestUnreadableDirectoryIsKeptAfterAQuickRestart` and `TestUnreadableDirectoryIsKeptWhileTheLeaderStalls`.

@@ -80,6 +80,15 @@ func (n *Node) shouldReplaceDirectory(err error) bool {
 	time.Sleep(quorumLossDelay) // Until then, a leader may still count this member's previous process.
 	return slices.ContainsFunc(n.config.Seeds, func(seed string) bool {
 		report, _ := transport.QueryMember(n.config.Credentials, n.config.DialerAdapter, &schema.Member{PeerAddress: seed}, memberQueryTimeout)
-		return report.GetHasLeader() && report.Membership.FindMember(n.config.Name) != nil
+		return report.GetHasLeader() && report.Membership.FindMember(n.config.Name) != nil && n.isMajorityRunning(report)
+	})
+}
+
+// isMajorityRunning reports whether a majority of the voters of report answers now, without this member.
+// A leader that has stalled can claim to lead for any time after it lost its quorum.
+func (n *Node) isMajorityRunning(report *schema.Report) bool {
+	reports, _ := queryMembers(n.config.Credentials, n.config.DialerAdapter, n.config.Name, report.Membership.ListPeers())
+	return schema.HasMajority(report.Membership.GetVoterSets(), func(id uint64) bool {
+		return slices.ContainsFunc(reports, func(other *schema.Report) bool { return other.ClusterId == report.ClusterId && other.RunningId == id })
 	})
 }

@@ -161,14 +161,25 @@ func TestUnreadableDirectoryIsSetAsideOnlyBesideAQuorum(t *testing.T) {
 
 // The leader has not noticed yet that its quorum needs this member.
 func TestUnreadableDirectoryIsKeptAfterAQuickRestart(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
+	if !virtualtime.Delegate(t) {
+		checkUnreadableDirectoryIsKept(t, 0)
 	}
+}
+
+// A leader's timeouts omit its stalls, so it still claims to lead when it answers.
+func TestUnreadableDirectoryIsKeptWhileTheLeaderStalls(t *testing.T) {
+	if !virtualtime.Delegate(t) {
+		checkUnreadableDirectoryIsKept(t, quorumLossDelay+500*time.Millisecond)
+	}
+}
+
+func checkUnreadableDirectoryIsKept(t *testing.T, leaderStall time.Duration) {
 	var fault atomic.Pointer[diskFault]
 	c := startTestCluster(t, 2, injectFaults(&fault))
 	leader, followers := c.waitForLeader()
 	member := followers[0]
 	member.stop()
+	leader.submit(func() { time.Sleep(leaderStall) })
 	fault.Store(&diskFault{member.getWALPattern(), errorfs.OpIsRead, syscall.EIO})
 	config := member.config
 	config.Listener, config.StateMachine, config.Seeds = member.duplicateListener(), &listMachine{t: t}, []string{leader.address}

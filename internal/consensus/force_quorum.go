@@ -66,7 +66,7 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 			}
 		}
 		var reports []*schema.Report
-		reports, silentNames = queryMembers(options, directory.disk.State, write.Membership)
+		reports, silentNames = queryMembers(options.Credentials, options.DialerAdapter, directory.disk.State.Name, write.Membership.Members)
 		for _, report := range reports {
 			if report.ClusterId != directory.disk.State.ClusterId || report.Membership.HasOtherOrigin(directory.disk.Membership.Origin) {
 				return nil, newOtherIncarnationError(report, directory.disk.State.ClusterId)
@@ -94,15 +94,15 @@ func newOtherIncarnationError(other *schema.Report, ownClusterID string) error {
 }
 
 // queryMembers returns the reports of the other members that run in any incarnation, and the names of the rest.
-func queryMembers(options ForceOptions, state *schema.DiskState, membership *schema.Membership) (reports []*schema.Report, silentNames []string) {
-	members := slices.DeleteFunc(slices.Clone(membership.Members), func(member *schema.Member) bool { return member.Name == state.Name })
+func queryMembers(credentials *pki.Credentials, adapter dial.DialerAdapter, ownName string, members []*schema.Member) (reports []*schema.Report, silentNames []string) {
+	members = slices.DeleteFunc(slices.Clone(members), func(member *schema.Member) bool { return member.Name == ownName })
 	answers := make([]*schema.Report, len(members))
 	var group sync.WaitGroup
 	for i, member := range members {
-		if options.Credentials != nil {
+		if credentials != nil {
 			// A member that cannot be reached is reported as silent.
 			group.Go(func() {
-				answers[i], _ = transport.QueryMember(options.Credentials, options.DialerAdapter, member, memberQueryTimeout)
+				answers[i], _ = transport.QueryMember(credentials, adapter, member, memberQueryTimeout)
 			})
 		}
 	}
