@@ -12,6 +12,6 @@
 
 **The other steps of a rotation.** The tester also saw, once, the same crash after an I/O error in the close of the previous WAL. The write of its trailer, its sync and the sync of the directory lead there too. Parking on every such error would delay the exit after any failed write, because the file system cannot tell a rotation's write from another. The error is instead reported at once, and returned to Pebble only while no batch is being applied. An ordinary write waits for its sync after that, and gets its error as before. A rotation waits within it, and stays parked. This costs one uncontended lock for each write.
 
-**Limits.** In the rebuild of a damaged log, such an error is logged and then still ends the process in Pebble's way, because no timeout would end a parked start.
+**During a start.** The rebuild of a damaged log and the replay of the ring also write, and no timeout covers them. They first did without the lock, so such an error still crashed the process, and a failed creation of the next WAL blocked the start forever. They now apply each batch on another goroutine, and return at the first failure. The damaged log stays where it is, and the next start removes the incomplete copy.
 
-**Tests.** `TestFullDiskAtTheNextWALIsReported`, `TestIOErrorInARotationOfTheWALIsReported`.
+**Tests.** `TestFullDiskAtTheNextWALIsReported`, `TestIOErrorInARotationOfTheWALIsReported`, `TestIOErrorInARotationOfTheWALEndsARebuild`.

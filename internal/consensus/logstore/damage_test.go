@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -262,6 +263,54 @@ func TestIOErrorInARotationOfTheWALIsReported(t *testing.T) {
 				require.FailNow(t, "the write has returned", "error: %v", err)
 			case <-time.After(200 * time.Millisecond): // Pebble would have ended the process.
 			}
+		})
+	}
+}
+
+func TestIOErrorInARotationOfTheWALEndsARebuild(t *testing.T) {
+	damaged := t.TempDir()
+	store, _, err := openStore(t, vfs.Default, filepath.Join(damaged, "log"))
+	require.NoError(t, err)
+	// The large entry exceeds the first memtable, so the copy of the entries begins with a rotation.
+	require.NoError(t, errors.Join(store.Write(buildWrite(0, 1, lastLiveIndex, 1), buildLargeWrite(lastLiveIndex+1, 2<<20)), store.db.Flush()))
+	require.NoError(t, errors.Join(store.Write(buildWrite(firstLiveIndex-1, lastLiveIndex+2, lastLiveIndex+2, 1)), store.Close()))
+	flipBitInTables(t, filepath.Join(damaged, "log"), "entry-2-")
+
+	for _, failedOperation := range []string{"write", "sync", "close", "directory", "create"} {
+		t.Run(failedOperation, func(t *testing.T) {
+			memory := vfs.NewCrashableMem()
+			_, err := vfs.Clone(vfs.Default, memory, damaged, "/", vfs.CloneSync)
+			require.NoError(t, err)
+			// The copy is opened twice, and the first sync of its second WAL stores the state.
+			var syncedWALs sync.Map
+			var syncedWALCount atomic.Int32
+			injectError := func(operation string) error {
+				if syncedWALCount.Load() >= 2 && operation == failedOperation {
+					return syscall.EIO
+				}
+				return nil
+			}
+			observed := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				switch {
+				case !strings.Contains(operation.Path, rebuiltSuffix) || filepath.Ext(operation.Path) != ".log":
+				case operation.Kind == errorfs.OpCreate:
+					return injectError("create")
+				case isSync(operation):
+					if _, isKnown := syncedWALs.Swap(operation.Path, true); !isKnown {
+						syncedWALCount.Add(1)
+					}
+				}
+				return nil
+			}))
+			_, _, err = Open("/log", Options{FileSystem: failingWALFS{observed, injectError}, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
+			require.ErrorIs(t, err, syscall.EIO)
+			require.ErrorIs(t, err, ErrOpenAbandoned)
+
+			store, disk, err := openStore(t, memory.CrashClone(vfs.CrashCloneCfg{}), "/log")
+			require.NoError(t, err)
+			require.EqualValues(t, lastLiveIndex+2, disk.State.LastIndex)
+			requireLiveEntries(t, store)
+			require.NoError(t, store.Close())
 		})
 	}
 }

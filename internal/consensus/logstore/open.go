@@ -236,7 +236,8 @@ func openPebble(directory string, options Options, isReadOnly bool) (*Store, err
 		pebbleOptions.FS = observedFS{pebbleOptions.FS, events.observeError, events.reportFatalError, events.observeWALError}
 	}
 	pebbleOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	store, opened := &Store{options: options, failure: &events.failure, fatalErrors: events.fatalErrors, applyMutex: &events.applyMutex}, make(chan error, 1)
+	store := &Store{options: options, failure: &events.failure, failures: events.failures, fatalErrors: events.fatalErrors, applyMutex: &events.applyMutex}
+	opened := make(chan error, 1)
 	go func() {
 		var err error
 		store.db, err = pebble.Open(directory, pebbleOptions)

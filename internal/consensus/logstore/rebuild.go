@@ -52,7 +52,7 @@ func copyContent(source *Store, disk replica.Disk, directory string, options Opt
 	}
 	defer func() { err = errors.Join(err, destination.Close()) }()
 	if err := destination.Write(&replica.Write{State: disk.State, Membership: disk.Membership}); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrOpenAbandoned, err)
 	}
 	for index := disk.State.CompactedIndex + 1; index <= disk.State.LastIndex; {
 		entries, err := source.readEntriesByKey(index, disk.State.LastIndex+1, loadBytes)
@@ -60,7 +60,7 @@ func copyContent(source *Store, disk replica.Disk, directory string, options Opt
 			return err
 		}
 		if err := destination.Write(&replica.Write{State: disk.State, Entries: entries}); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrOpenAbandoned, err)
 		}
 		index += uint64(len(entries))
 	}

@@ -42,9 +42,9 @@ type Store struct {
 	reader  pebble.Reader
 	options Options
 	// failure is the first error of Pebble or of the Writer.
-	failure     *atomic.Pointer[error]
-	fatalErrors <-chan error
-	applyMutex  *sync.Mutex
+	failure               *atomic.Pointer[error]
+	failures, fatalErrors chan error
+	applyMutex            *sync.Mutex
 	// marker is nil unless Open has returned the store.
 	marker *syncMarker
 	// The stored entries are those in (compactedIndex, lastIndex].
@@ -233,8 +233,12 @@ func (s *Store) commitBatch(batch *pebble.Batch, state *schema.DiskState) error 
 
 // syncBatch applies, syncs and closes batch.
 func (s *Store) syncBatch(batch *pebble.Batch) error {
+	apply := s.applyBatch
+	if s.marker == nil {
+		apply = s.applyBatchDuringOpen
+	}
 	// Unlike Commit, these two calls return a failed sync instead of ending the process.
-	if err := s.applyBatch(batch, pebble.Sync); err != nil {
+	if err := apply(batch, pebble.Sync); err != nil {
 		return err
 	}
 	if err := batch.SyncWait(); err != nil {
@@ -243,12 +247,23 @@ func (s *Store) syncBatch(batch *pebble.Batch) error {
 	return batch.Close()
 }
 
+// applyBatchDuringOpen is applyBatch, but returns at the first failure. A failed rotation of the WAL blocks forever, and no timeout covers Open.
+func (s *Store) applyBatchDuringOpen(batch *pebble.Batch, options *pebble.WriteOptions) error {
+	applied := make(chan error, 1)
+	go func() { applied <- s.applyBatch(batch, options) }()
+	select {
+	case err := <-applied:
+		return err
+	case err := <-s.failures:
+		offerError(s.fatalErrors, err)
+		return err
+	}
+}
+
 // applyBatch does not wait for a sync.
 func (s *Store) applyBatch(batch *pebble.Batch, options *pebble.WriteOptions) error {
-	if s.marker != nil { // A rebuild must not block in observeWALError, because no timeout covers Open.
-		s.applyMutex.Lock()
-		defer s.applyMutex.Unlock()
-	}
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
 	// After an error of the WAL, Pebble would panic with its commit lock held.
 	if failure := s.failure.Load(); failure != nil {
 		return *failure
@@ -305,6 +320,9 @@ func (s *Store) Close() error {
 				err = errors.Join(err, file.Close())
 			}
 		}
+		// Pebble panics if it is closed before a batch that applyBatchDuringOpen has abandoned reaches it.
+		s.applyMutex.Lock()
+		s.applyMutex.Unlock() //nolint:staticcheck // It only waits for that batch.
 		closed <- errors.Join(s.db.Close(), err)
 	}()
 	select {
