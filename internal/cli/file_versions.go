@@ -7,17 +7,11 @@ import (
 	"slices"
 	"strings"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
-
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
-
-// readConcurrency is the number of Get calls in flight.
-const readConcurrency = 16
 
 // applyWithFileVersions is applyItems, but accepts a stale file version where
 // no change can be lost. A command can therefore be repeated with the same
@@ -78,27 +72,6 @@ func hasExplicitVersion(item intentfile.Item) bool {
 func isFileVersionConflict(err error) bool {
 	rejection, found := errors.AsType[*itemError](err)
 	return found && rejection.item.HasFileVersion && isVersionConflict(err)
-}
-
-// readTargets returns the resource of each item, or nil. The reads may have different versions.
-func (o *operator) readTargets(items []intentfile.Item) ([]*holdfastv1.Resource, error) {
-	resources := make([]*holdfastv1.Resource, len(items))
-	reads, ctx := errgroup.WithContext(o.command.Context())
-	reads.SetLimit(readConcurrency)
-	for index, reference := range getReferences(items) {
-		reads.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			response, err := callAPI(o, o.client.Intent().Get, &holdfastv1.GetRequest{Kind: reference.Kind, Id: reference.Id})
-			if connect.CodeOf(err) == connect.CodeNotFound {
-				return nil
-			}
-			resources[index] = response.GetResource()
-			return err
-		})
-	}
-	return resources, reads.Wait()
 }
 
 var errCaughtUp = errors.New("the watch has reached the version")
