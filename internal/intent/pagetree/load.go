@@ -1,5 +1,7 @@
 package pagetree
 
+import "slices"
+
 // Run packs ascending items into full nodes, without a search. Runs for
 // different key ranges can be filled concurrently. The zero value is empty.
 type Run struct {
@@ -21,9 +23,7 @@ func (r *Run) Append(key, value []byte) {
 
 func (r *Run) finishNode() {
 	if pending := &r.pending; len(pending.slots) > 0 {
-		finished := &node{children: pending.children}
-		finished.reserve(len(pending.data), len(pending.slots))
-		finished.data, finished.slots = append(finished.data, pending.data...), append(finished.slots, pending.slots...)
+		finished := &node{data: slices.Clone(pending.data), slots: slices.Clone(pending.slots), children: pending.children}
 		finished.fitPrefix(0)
 		r.nodes = append(r.nodes, finished)
 		*pending = node{data: pending.data[:0], slots: pending.slots[:0]}

@@ -2,7 +2,6 @@ package pagetree
 
 import (
 	"slices"
-	"unsafe"
 
 	"github.com/nalora-cloud/holdfast/internal/platform/prefetch"
 )
@@ -16,7 +15,6 @@ const (
 	// nodeLineCount is the number of cache lines of a node, without its slices.
 	nodeLineCount = 2
 	locationMask  = 1<<32 - 1
-	slotSize      = int(unsafe.Sizeof(slot(0)))
 )
 
 // slot describes one item: the head of its key in the high half, then its offset in data, then the length of its key.
@@ -31,23 +29,10 @@ type node struct {
 	owner uint64
 	// prefixLength is a length up to which the keys from getFirstSearched are equal.
 	prefixLength int
-	// data is the concatenation of each item's key and value, in key order. It shares one allocation with slots.
+	// data is the concatenation of each item's key and value, in key order.
 	data     []byte
 	slots    []slot
 	children []*node
-}
-
-// reserve makes the capacities of data and slots at least byteCount and slotCount.
-// One allocation for both saves the garbage collector a third of its objects. See journal/controller-gc.md.
-func (n *node) reserve(byteCount, slotCount int) {
-	if byteCount <= cap(n.data) && slotCount <= cap(n.slots) {
-		return
-	}
-	wordCount := (max(byteCount, pageSize) + slotSize - 1) / slotSize
-	// slots gets what the allocator's size class adds.
-	words := slices.Grow([]slot(nil), wordCount+max(slotCount, 1))
-	data := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), wordCount*slotSize)
-	n.data, n.slots = append(data[:0], n.data...), append(words[wordCount:wordCount], n.slots...)
 }
 
 func (n *node) getOffset(index int) int {
@@ -89,8 +74,7 @@ func (n *node) get(key []byte) (value []byte, found bool) {
 
 func (n *node) insert(index int, key, value []byte) {
 	offset, size := n.getOffset(index), len(key)+len(value)
-	n.reserve(len(n.data)+size, len(n.slots)+1)
-	n.data = n.data[:len(n.data)+size]
+	n.data = slices.Grow(n.data, size)[:len(n.data)+size]
 	copy(n.data[offset+size:], n.data[offset:])
 	copy(n.data[offset:], key)
 	copy(n.data[offset+len(key):], value)
@@ -146,8 +130,12 @@ func (n *node) insertOrSplit(index int, key, value []byte, child *node) (right *
 
 // copyItems returns a new node with the items of n from index start.
 func (n *node) copyItems(owner uint64, start int) *node {
-	copied := &node{owner: owner, prefixLength: n.prefixLength}
-	copied.reserve(len(n.data)-n.getOffset(start), len(n.slots)+1)
+	copied := &node{
+		owner:        owner,
+		prefixLength: n.prefixLength,
+		data:         make([]byte, 0, pageSize),
+		slots:        make([]slot, 0, len(n.slots)+1),
+	}
 	copied.appendItems(n, start)
 	return copied
 }
@@ -155,7 +143,6 @@ func (n *node) copyItems(owner uint64, start int) *node {
 // appendItems appends the items of source from index start.
 func (n *node) appendItems(source *node, start int) {
 	offset, count := source.getOffset(start), len(n.slots)
-	n.reserve(len(n.data)+len(source.data)-offset, count+len(source.slots)-start)
 	n.slots = append(n.slots, source.slots[start:]...)
 	shiftOffsets(n.slots[count:], len(n.data)-offset)
 	n.data = append(n.data, source.data[offset:]...)

@@ -1,7 +1,7 @@
 // Package pagetree provides an ordered map of byte strings with O(1) snapshots.
 //
 // It is a copy-on-write B+ tree whose nodes pack their keys and values into one
-// byte slice. The garbage collector therefore marks two objects per page,
+// byte slice. The garbage collector therefore marks three objects per page,
 // where a generic B-tree of strings has at least one per item. See
 // journal/intent-storage.md for the comparison.
 package pagetree
