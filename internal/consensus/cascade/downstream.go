@@ -62,6 +62,8 @@ type Downstream struct {
 	// expectedIndex was confirmed at expectedAt, and is replaced once it is committed here.
 	confirmedIndex, expectedIndex uint64
 	expectedAt                    time.Duration
+	// confirmedTerm is the last term whose leader has confirmed a read.
+	confirmedTerm uint64
 	// progressAt is the start of the subscription, or the last delivery of entries less than CatchUpTimeout late.
 	progressAt time.Duration
 	// upstreamWaitedAt is the last time that the upstream lacked the next entries itself.
@@ -101,6 +103,14 @@ func (d *Downstream) IsBusy(now time.Duration) bool { return now < d.busyUntil }
 
 // ConfirmIndex records a commit index that the leader has confirmed.
 func (d *Downstream) ConfirmIndex(index uint64) { d.confirmedIndex = max(d.confirmedIndex, index) }
+
+// ConfirmTerm records that the leader of term has confirmed a read, and so has committed an entry of term.
+// No member can serve before that, and timeouts would only make this one avoid them all.
+func (d *Downstream) ConfirmTerm(now time.Duration, term uint64) {
+	if term != d.confirmedTerm {
+		d.confirmedTerm, d.progressAt = term, now
+	}
+}
 
 // Assign sets the upstream. It is ignored during a transfer, which a move would repeat; the leader sends it again.
 func (d *Downstream) Assign(now time.Duration, upstream string) {
@@ -191,7 +201,7 @@ func (d *Downstream) renewSubscription(s State, restartsStream bool) {
 
 // getDeadline returns when the upstream must have delivered expectedIndex.
 func (d *Downstream) getDeadline(s State) time.Duration {
-	if d.subscribedTo == "" || s.CommitIndex >= d.expectedIndex {
+	if d.subscribedTo == "" || s.CommitIndex >= d.expectedIndex || s.Term != d.confirmedTerm {
 		return never
 	}
 	return max(max(d.expectedAt, d.progressAt)+s.Timeout, d.catchUpUntil, d.busyUntil, s.EarliestTimeoutAt)

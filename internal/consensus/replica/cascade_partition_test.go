@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,4 +77,36 @@ func TestNonVotersThatReachNoFollowerServeEachOther(t *testing.T) {
 	for _, n := range s.nonVoters {
 		require.False(t, n.replica.reachesOnlyLeader(), n.name)
 	}
+}
+
+// The leader crashes while a site catches up, and the next commit needs a returned voter. No member can serve a subscriber until then.
+func TestCatchUpContinuesAfterALateFirstCommit(t *testing.T) {
+	t.Parallel()
+	s := startCascade(t, 10, nil)
+	s.checkpointInterval = 100_000
+	leader := s.findLeader()
+	lostVoters := slices.DeleteFunc(slices.Clone(s.nodes[:cascadeVoterCount]), func(n *simulatedNode) bool { return n == leader })[:2]
+	lost := s.nonVoters[:4]
+	s.partition(slices.Concat(lostVoters, lost)...)
+	s.runFor(8 * time.Second)
+	s.maxEntriesPerLoad = 1
+	s.partition()
+	for _, n := range slices.Concat(lostVoters, lost) {
+		n.connect()
+	}
+	s.runFor(200 * time.Millisecond)
+	leader.crash(true)
+	s.runFor(100 * time.Millisecond)
+	stalledAt, stalledIndex := s.now, s.highestIndex
+	require.True(t, s.runUntil(10*time.Second, func() bool { return s.highestIndex > stalledIndex }))
+	require.Greater(t, s.now-stalledAt, time.Second, "the time without a commit")
+	for _, n := range lost {
+		require.Less(t, n.appliedIndex, stalledIndex, "%s has caught up before the crash", n.name)
+	}
+	committedAt := s.now
+	s.maxEntriesPerLoad = 16
+	require.True(t, s.runUntil(20*time.Second, func() bool {
+		return !slices.ContainsFunc(lost, func(n *simulatedNode) bool { return n.appliedIndex <= stalledIndex })
+	}))
+	require.Less(t, s.now-committedAt, time.Second, "the rest of the catch-up")
 }

@@ -128,6 +128,9 @@ func (r *Replica) receiveReadResponse(from *peer, response *schema.ReadResponse)
 	if response.Nonce != r.nonce {
 		return
 	}
+	if from == r.leader {
+		r.downstream.ConfirmTerm(r.now, r.term)
+	}
 	if position := slices.IndexFunc(r.readRounds, func(round readRound) bool { return round.sequence == response.Sequence }); position >= 0 {
 		if evidence := r.recovery.findReadContradiction(r.readRounds[position], response); evidence != "" {
 			r.recovery.recordContradiction(from, r.readRounds[position].term, evidence)
