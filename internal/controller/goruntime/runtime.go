@@ -53,6 +53,7 @@ func TuneGarbageCollector(ctx context.Context) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	var cycle collectionCycle
+	var populator hugepage.Populator
 	currentPercent, residentBytes := 0, 0
 	for wait.Sleep(ctx, time.Until(time.Now().Truncate(gcInterval).Add(gcInterval))) == nil {
 		now := time.Now()
@@ -60,6 +61,7 @@ func TuneGarbageCollector(ctx context.Context) {
 		liveBytes, allocatedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		if number := samples[2].Value.Uint64(); number != cycle.number {
 			cycle = collectionCycle{number: number, endedAt: now, allocatedBytes: allocatedBytes}
+			populator.Restart() // The heap's growth can hide a release.
 		}
 		// SetGCPercent stops the world, so it is called only for a change.
 		percent := computeGCPercent(liveBytes, uint64(residentBytes))
@@ -76,10 +78,8 @@ func TuneGarbageCollector(ctx context.Context) {
 		}
 		// The apply loop of a large intent allocates faster than a virtual machine supplies new pages, so the heap gets
 		// further headroom only once that is resident. Beyond the least headroom, this takes at most a tenth of a core.
-		leastGoal := int(liveBytes + liveBytes*minGCPercent/100)
-		cycle.populatedBytes = hugepage.PopulateHeapRange(cycle.populatedBytes, leastGoal, gcInterval/2)
-		cycle.populatedBytes = hugepage.PopulateHeapRange(cycle.populatedBytes, int(min(liveBytes*maxLargeHeapFactor, memoryBytes/2)), gcInterval/10)
-		residentBytes = max(residentBytes, cycle.populatedBytes)
+		populator.Populate(int(liveBytes+liveBytes*minGCPercent/100), gcInterval/2)
+		residentBytes = max(residentBytes, populator.Populate(int(min(liveBytes*maxLargeHeapFactor, memoryBytes/2)), gcInterval/10))
 	}
 }
 
@@ -100,8 +100,6 @@ type collectionCycle struct {
 	endedAt time.Time
 	// allocatedBytes counts from the start of the process.
 	allocatedBytes uint64
-	// populatedBytes starts at 0 again, because the runtime returns pages to the kernel.
-	populatedBytes int
 }
 
 // isDue selects the times at which all controllers collect a large heap together. That takes 100 ms

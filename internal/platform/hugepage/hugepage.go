@@ -6,6 +6,7 @@ package hugepage
 
 import (
 	"runtime/debug"
+	"runtime/metrics"
 	"strings"
 	"time"
 	"unsafe"
@@ -60,11 +61,33 @@ func adviseAllocation(size int) {
 // changes none of them. The runtime allocates from the lowest free address, so
 // this takes the page faults of a growing heap off the goroutines that allocate.
 // Before Linux 5.14 it does nothing.
-func PopulateHeap(size int) { PopulateHeapRange(0, size, time.Hour) }
+func PopulateHeap(size int) { populateRange(0, size, time.Hour) }
 
-// PopulateHeapRange is PopulateHeap from the offset start to end, for about timeout. It returns
+// Populator is PopulateHeap in steps. The zero value starts at the beginning of the range.
+type Populator struct {
+	reached int
+	// releasedBytes is what the runtime had returned to the kernel at the last step.
+	releasedBytes uint64
+}
+
+// Restart makes the next step begin with the first page.
+func (p *Populator) Restart() { p.reached = 0 }
+
+// Populate continues up to size for about timeout, and returns the offset that it has reached.
+// It restarts after the runtime has returned pages to the kernel, which that does for seconds after an early collection.
+func (p *Populator) Populate(size int, timeout time.Duration) (reached int) {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples)
+	if samples[0].Value.Uint64() > p.releasedBytes {
+		p.Restart()
+	}
+	p.reached, p.releasedBytes = populateRange(p.reached, size, timeout), samples[0].Value.Uint64()
+	return p.reached
+}
+
+// populateRange is PopulateHeap from the offset start to end, for about timeout. It returns
 // the offset that it has reached, which is at least end if it cannot populate the rest.
-func PopulateHeapRange(start, end int, timeout time.Duration) (reached int) {
+func populateRange(start, end int, timeout time.Duration) (reached int) {
 	// Each call holds the address space's lock, which a larger step would keep from other threads.
 	const stepSize = 2 << 20
 	deadline := time.Now().Add(timeout)

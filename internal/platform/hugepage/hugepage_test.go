@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -33,19 +35,36 @@ func TestAdviseHeapTouchesNoMemoryAfterCollection(t *testing.T) {
 	}
 }
 
-func TestPopulateHeapMakesMemoryResidentAndKeepsItsContent(t *testing.T) {
-	const size = 256 << 20
-	AdviseHeap(2 * size)
-	content := bytes.Repeat([]byte{1}, size/8)
-	PopulateHeap(size)
+// requireResident checks the first size bytes of the advised range.
+func requireResident(t *testing.T, size int) {
 	residency := make([]byte, size/os.Getpagesize())
-	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, advisedStart, size, uintptr(unsafe.Pointer(&residency[0]))); errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, advisedStart, uintptr(size), uintptr(unsafe.Pointer(&residency[0]))); errno != 0 {
 		t.Fatal(errno)
 	}
 	// The runtime's scavenger may release some pages again.
 	if residentCount := bytes.Count(residency, []byte{1}); residentCount < len(residency)*3/4 {
 		t.Fatalf("%d of %d populated pages are resident", residentCount, len(residency))
 	}
+}
+
+func TestPopulatorRepeatsWhatTheRuntimeHasReleased(t *testing.T) {
+	const size = 128 << 20
+	AdviseHeap(2 * size)
+	var populator Populator
+	content := make([]byte, size)
+	populator.Populate(size, time.Hour)
+	runtime.KeepAlive(content)
+	debug.FreeOSMemory()
+	populator.Populate(size, time.Hour)
+	requireResident(t, size)
+}
+
+func TestPopulateHeapMakesMemoryResidentAndKeepsItsContent(t *testing.T) {
+	const size = 256 << 20
+	AdviseHeap(2 * size)
+	content := bytes.Repeat([]byte{1}, size/8)
+	PopulateHeap(size)
+	requireResident(t, size)
 	if count := bytes.Count(content, []byte{1}); count != len(content) {
 		t.Fatalf("%d of %d bytes changed", len(content)-count, len(content))
 	}
