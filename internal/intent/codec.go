@@ -145,9 +145,14 @@ func decodeResource(kind Kind, id string, stored []byte) Resource {
 
 // decodeInto overwrites resource, and may reuse the memory of its lists.
 func decodeInto(resource Resource, id string, stored []byte) {
-	d := decoder{remaining: stored}
+	new(decoder).readResource(resource, id, stored)
+}
+
+// readResource is decodeInto without the allocation of a decoder.
+func (d *decoder) readResource(resource Resource, id string, stored []byte) {
+	*d = decoder{remaining: stored}
 	*resource.GetMetadata() = d.readMetadata(id)
-	resource.visitFields(fieldVisitor{decoder: &d})
+	resource.visitFields(fieldVisitor{decoder: d})
 }
 
 func (d *decoder) readMetadata(id string) Metadata {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
 )
 
 // Names is a private copy of the names that a state's numbers stand for. It follows the state
@@ -19,14 +20,16 @@ type Names struct {
 
 // CopyNames takes time in proportion to the resources other than ports and rules.
 func (s *Snapshot) CopyNames() *Names {
-	names := &Names{tenantReferences: map[uint32]int{}}
+	names := &Names{tenantReferences: make(map[uint32]int, s.tables[tableTenants].Len())}
 	for _, table := range kinds.numberTables {
+		var run pagetree.Run
 		for key, name := range s.tables[table].Ascend(nil) {
-			names.tables.tables[table].Put(key, name)
+			run.Append(key, name)
 		}
+		names.tables.tables[table] = pagetree.Join([]*pagetree.Run{&run})
 	}
-	for name := range s.tables[tableTenants].Ascend(nil) {
-		number, referenceCount := s.getTenant(string(name))
+	for _, stored := range s.tables[tableTenants].Ascend(nil) {
+		number, referenceCount := decodeTenant(stored)
 		names.tenantReferences[number] = int(referenceCount)
 	}
 	return names

@@ -65,6 +65,10 @@ func (t *transaction) releaseNumbers(resource Resource) {
 // getTenant returns zeros if no resource states the tenant called name.
 func (s *Snapshot) getTenant(name string) (number, referenceCount uint32) {
 	stored, _ := s.tables[tableTenants].Get([]byte(name))
+	return decodeTenant(stored)
+}
+
+func decodeTenant(stored []byte) (number, referenceCount uint32) {
 	d := decoder{remaining: stored}
 	return d.readNumber(), d.readNumber()
 }

@@ -99,6 +99,28 @@ func TestDeletingEverythingEmptiesTheIndexes(t *testing.T) {
 	})
 }
 
+// A part reuses its resource, so a field that decoding does not reset would give a restored controller other views.
+func TestScanOfPartsKeepsNoFieldOfAnEarlierResource(t *testing.T) {
+	runSeeds(t, func(t *testing.T, generator *intenttest.Generator) {
+		state := intent.NewState()
+		for step := range stepCount {
+			if intenttest.Apply(state, generator.GenerateRequest()); step%10 != 0 {
+				continue
+			}
+			for _, kind := range intent.ListKinds() {
+				expected := slices.Collect(state.Peek().ScanResources(kind))
+				for _, part := range state.Peek().ScanResourceParts(kind, 1) {
+					for resource := range part {
+						require.Equal(t, expected[0], resource)
+						expected = expected[1:]
+					}
+				}
+				require.Empty(t, expected)
+			}
+		}
+	})
+}
+
 // generateCommand mixes all command kinds, repeated request_ids and irregular times.
 func generateCommand(generator *intenttest.Generator, index uint64) (time.Time, *intent.Command) {
 	logTime := time.Unix(int64(1e9+4*index+index/150%2*1e6), 0)

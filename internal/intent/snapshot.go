@@ -52,9 +52,17 @@ func (s *Snapshot) FindResource(kind Kind, id string) Resource {
 func (s *Snapshot) ScanResources(kind Kind) iter.Seq[Resource] { return s.scanResourcesFrom(kind, "") }
 
 // ScanResourceParts divides ScanResources into at most maxPartCount consecutive parts, for different goroutines.
+// A part decodes each resource into the memory of the one before, so the caller may keep only its strings.
 func (s *Snapshot) ScanResourceParts(kind Kind, maxPartCount int) (parts []iter.Seq[Resource]) {
 	for _, items := range s.tables[kind.getTable()].AscendParts(maxPartCount) {
-		parts = append(parts, decodeResources(kind, items))
+		parts = append(parts, func(yield func(Resource) bool) {
+			resource, d := newResource(kind), new(decoder)
+			for id, stored := range items {
+				if d.readResource(resource, string(id), stored); !yield(resource) {
+					return
+				}
+			}
+		})
 	}
 	return parts
 }

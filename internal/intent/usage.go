@@ -114,38 +114,70 @@ func (s *Snapshot) scanUsage() iter.Seq2[uint32, Usage] {
 	}
 }
 
+// usagePageLength is the number of consecutive tenant numbers in a page of usageSums.
+const usagePageLength = 64
+
+// usageSums has the Usage of each tenant number. Unlike a map of the tenants, that of the pages fits the CPU cache.
+type usageSums map[uint32]*[usagePageLength]Usage
+
+func (u usageSums) addUsage(tenant uint32, usage Usage) {
+	page := u[tenant/usagePageLength]
+	if page == nil {
+		page = new([usagePageLength]Usage)
+		u[tenant/usagePageLength] = page
+	}
+	page[tenant%usagePageLength] = page[tenant%usagePageLength].add(usage, 1)
+}
+
+// scanTenants iterates in ascending order over the tenants that have some usage.
+func (u usageSums) scanTenants() iter.Seq2[uint32, Usage] {
+	return func(yield func(uint32, Usage) bool) {
+		for _, pageNumber := range slices.Sorted(maps.Keys(u)) {
+			for index, usage := range u[pageNumber] {
+				if usage != (Usage{}) && !yield(pageNumber*usagePageLength+uint32(index), usage) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// addResources takes stored resources of kind.
+func (u usageSums) addResources(kind Kind, items iter.Seq2[[]byte, []byte]) {
+	resource, d := newResource(kind), new(decoder)
+	for _, stored := range items {
+		d.readResource(resource, "", stored)
+		u.addUsage(resource.GetMetadata().Tenant, getUsage(resource))
+		for host, usage := range scanHostUsage(resource) {
+			u.addUsage(host, usage)
+		}
+	}
+}
+
 // rebuildUsage fills tableUsage from the resources.
 func (s *Snapshot) rebuildUsage() {
-	total := make(map[uint32]Usage, s.tables[tableTenants].Len())
-	var mutex sync.Mutex
-	var scans sync.WaitGroup
+	sums := make([]usageSums, runtime.GOMAXPROCS(0))
+	for index := range sums {
+		sums[index] = usageSums{}
+	}
 	for _, kind := range ListKinds() {
 		if !kind.hasTenant() {
 			continue
 		}
-		for _, part := range s.tables[kind.getTable()].AscendParts(runtime.GOMAXPROCS(0)) {
-			scans.Go(func() {
-				resource, usages := newResource(kind), map[uint32]Usage{}
-				for _, stored := range part {
-					decodeInto(resource, "", stored)
-					tenant := resource.GetMetadata().Tenant
-					usages[tenant] = usages[tenant].add(getUsage(resource), 1)
-					for host, usage := range scanHostUsage(resource) {
-						usages[host] = usages[host].add(usage, 1)
-					}
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				for tenant, usage := range usages {
-					total[tenant] = total[tenant].add(usage, 1)
-				}
-			})
+		var scans sync.WaitGroup
+		for index, items := range s.tables[kind.getTable()].AscendParts(len(sums)) {
+			scans.Go(func() { sums[index].addResources(kind, items) })
+		}
+		scans.Wait()
+	}
+	for _, part := range sums[1:] {
+		for tenant, usage := range part.scanTenants() {
+			sums[0].addUsage(tenant, usage)
 		}
 	}
-	scans.Wait()
 	var value encoder
-	for _, tenant := range slices.Sorted(maps.Keys(total)) {
-		value.reset().writeUsage(total[tenant])
+	for tenant, usage := range sums[0].scanTenants() {
+		value.reset().writeUsage(usage)
 		s.tables[tableUsage].Put(newScopeKey(tenant), value.buffer)
 	}
 }
