@@ -33,8 +33,11 @@ const firstMissMeter = 900001
 // TunnelMissMeter is that of the packets from the tunnel that no local port takes. Its burst covers a stream during a revalidation.
 var TunnelMissMeter = Meter{firstMissMeter - 1}
 
-// GetMissMeter returns the meter with index among those of the flows of a MissPoint.
-func GetMissMeter(index uint32) Meter { return Meter{firstMissMeter + index} }
+// MissMeterCount is a power of two. The ports whose slots are equal modulo it share a meter.
+const MissMeterCount = 64
+
+// GetMissMeter returns the meter for the packets of the port in slot that a MissPoint reports.
+func GetMissMeter(slot uint16) Meter { return Meter{firstMissMeter + uint32(slot%MissMeterCount)} }
 
 // ListPortMeters returns the meters that the flows of the port in slot can use.
 func ListPortMeters(slot uint16) (meters []Meter) {

@@ -15,8 +15,6 @@ import (
 // and then stay. Like the learned flows, they are no part of the table that listings and counters describe.
 
 const (
-	// The ports whose slots are equal modulo missMeterCount share a meter.
-	missMeterCount = 64
 	// missRetryInterval follows the refusal of a meter.
 	missRetryInterval = time.Minute
 	// maxReplayedLength leaves room for the actions in an OpenFlow message. A longer frame would fail its whole exchange.
@@ -24,7 +22,7 @@ const (
 )
 
 func listMissMeters() (meters []flow.MeterConfig) {
-	for index := range uint32(missMeterCount) {
+	for index := range uint16(flow.MissMeterCount) {
 		meters = append(meters, flow.MeterConfig{Meter: flow.GetMissMeter(index)})
 	}
 	return append(meters, flow.MeterConfig{Meter: flow.TunnelMissMeter})
@@ -43,8 +41,8 @@ var getMissFlows = sync.OnceValues(func() (flows []openflow.Flow, digest tableDi
 			flows = append(flows, openflow.EncodeMissRule(flow.Rule{Table: table}, flow.TunnelMissMeter))
 			continue
 		}
-		for slotBits := range uint32(missMeterCount) {
-			flows = append(flows, openflow.EncodeMissRule(flow.NewMissTableRule(table, uint64(slotBits), missMeterCount-1), flow.GetMissMeter(slotBits)))
+		for slotBits := range uint16(flow.MissMeterCount) {
+			flows = append(flows, openflow.EncodeMissRule(flow.NewMissTableRule(table, uint64(slotBits), flow.MissMeterCount-1), flow.GetMissMeter(slotBits)))
 		}
 	}
 	digest = tableDigest{}
