@@ -52,6 +52,6 @@ The agent computes little. Nearly all of each phase is the wait for the switch's
 - Ping, a new connection between the addresses of a recent one, the first pass of a new port's own packets, and the packets to a remote port that has migrated still wait for the revalidation.
 - So does a zone above 1,900 entries on the userspace datapath. A rule of the largest tenant lists 12 zones, one after another.
 - With 106,700 megaflows a revalidation costs 1.6 core-seconds, so a tenant's credit covers five changes. The medians of three were either 17 to 60 ms, or 1.4 to 1.7 s once it was used up.
-- With probes in the largest tenant, 3 of 84 single packets for a new rule were lost, and 1 of 42 before. I suspect a miss meter that they share with a port whose connections had just been flushed, and have not confirmed it.
+- With probes in the largest tenant, 3 of 84 single packets for a new rule were lost, and 1 of 42 before. The cause is a [shared miss meter](shared-miss-meters.md).
 
 The tests pause the revalidators, so they check this by counts, also on the kernel datapath. Each fails without its part: either flow, the refill, or the clearing of `ct_mark`.

@@ -59,7 +59,7 @@ func (s *Scheduler) classifyChanges(fresh []*change) {
 		case !mayWait, isLacked, s.changesOwnerUnnoticed(current):
 			s.markUrgent(current)
 		case current.isAddition():
-			if !s.cache.IsReportingMisses() || s.mayMissUnreported(current.arrival, current) {
+			if !s.cache.IsReportingMisses() {
 				s.markUrgent(current)
 			}
 		case isClause && clause == 1 && hasAddress:

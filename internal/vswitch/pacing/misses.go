@@ -103,7 +103,6 @@ func (m *missMatcher) hold(miss *vswitch.Miss) {
 
 // AddMiss makes the pending flows that miss lacks urgent. It returns true if the caller should replay it now.
 func (s *Scheduler) AddMiss(miss *vswitch.Miss) (isReplayDue bool) {
-	s.chargeMissMeter(miss)
 	m, isHeld := &s.misses, false
 	for _, current := range s.changes {
 		if current.isAddition() && s.isLacking(miss, current.rule) {

@@ -30,7 +30,6 @@ type Scheduler struct {
 	ports     localPorts
 	budget    budget
 	misses    missMatcher
-	meters    missMeters
 	waits     waitScores
 	lastWrite time.Time
 	// checkBucket limits the time that the switch spends on usage checks.
@@ -49,7 +48,7 @@ type Scheduler struct {
 
 // New returns a Scheduler for the switch that has cache.
 func New(cache vswitch.Cache) *Scheduler {
-	return &Scheduler{cache: cache, meters: missMeters{}, changes: map[flow.Key]*change{}, urgentAccounts: map[account]bool{}}
+	return &Scheduler{cache: cache, changes: map[flow.Key]*change{}, urgentAccounts: map[account]bool{}}
 }
 
 // SetPending replaces the pending write by batch. previous has the flows that batch deletes or replaces, and may have others.
