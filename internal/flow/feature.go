@@ -16,10 +16,12 @@ type feature struct {
 	obsoletes func(Rule) bool
 	// successors replaces each flow of a shape by one flow of each listed shape, with the same operands.
 	// A flow of another shape needs another match or priority. To add to a flow, list its own shape too.
-	successors    map[shape][]shape
-	templates     map[shape]template
-	wideTemplates map[shape]wideTemplate
-	entries       map[entry.Kind]entryDeclaration
+	successors map[shape][]shape
+	// unusedValueBits has, for a successor, the bits of the value that its template ignores. A change of those must not write it again.
+	unusedValueBits map[shape]uint64
+	templates       map[shape]template
+	wideTemplates   map[shape]wideTemplate
+	entries         map[entry.Kind]entryDeclaration
 }
 
 // template expands the operands of a flow of one shape. Its table, priority and match must not depend on value.

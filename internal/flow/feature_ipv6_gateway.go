@@ -59,7 +59,7 @@ var ipv6GatewayFeature = feature{
 			return newIPv6Rule(TableGatewayRouting, priorityNormal, []Match{matchRouter(router), matchExact(RegisterNetwork, 0)},
 				SetField{FieldTunnelSource, tunnelIP}, SetField{FieldEthSource, OutsideMAC}, SetField{RegisterIPv6MTU, 0}, Resubmit{TableIPv6Routes})
 		},
-		// The scope is the network. The value has the slot above the router, and a flag above both if the switch reflects the solicitation.
+		// The scope is the network. The high word of the value is the slot. If the switch reflects the solicitation, a flag is above it and the router below.
 		shapeIPv6GatewaySolicitation: func(network, _ uint64, ip Bits, value uint64, _ Bits) Rule {
 			slot, router := unpackWords(value)
 			actions := newSharedRequest(RequestGatewayARP, slot&^soleCandidateFlag)
@@ -137,7 +137,7 @@ func compileIPv6LocalGateway(record entry.Record) (list flowList) {
 	gateway, none := record.IPv6LocalGateway(), entry.IPv6{}
 	slot, router, network, mac := uint64(gateway.Slot), uint64(gateway.Router), uint64(gateway.Network), uint64(entry.GetFloatingMAC(gateway.IP))
 	flows := append(make([]Flow, 0, len(list)),
-		newWideFlow(shapeIPv6GatewaySolicitation, network, 0, gateway.IPv6, slot<<32|router, none),
+		newWideFlow(shapeIPv6GatewaySolicitation, network, 0, gateway.IPv6, slot<<32, none),
 		newWideFlow(shapeIPv6GatewayLocalSolicitation, network, 0, gateway.IPv6, slot, none),
 		newWideFlow(shapeIPv6LocalNeighbor, network, 0, gateway.IPv6, mac, none),
 		newWideFlow(shapeIPv6GatewayOutbound, router, network, none, slot<<32|uint64(gateway.IP), gateway.IPv6),
@@ -146,7 +146,7 @@ func compileIPv6LocalGateway(record entry.Record) (list flowList) {
 		newFlow(shapeIPv6GatewayRouting, router, 0, uint64(gateway.TunnelIP)),
 	)
 	if gateway.IsSoleCandidate {
-		flows[0].Value |= soleCandidateFlag << 32
+		flows[0].Value |= soleCandidateFlag<<32 | router
 		flows = append(flows, newWideFlow(shapeIPv6GatewayReflection, network, 0, gateway.IPv6, mac, none))
 	}
 	if !gateway.IsTrusted {

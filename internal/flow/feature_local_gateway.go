@@ -133,7 +133,7 @@ var localGatewayFeature = feature{
 		shapeGatewayOwnAddress: func(router, ip, _ uint64) Rule {
 			return Rule{TableGatewayInbound, priorityNormal + 1, []Match{matchIPv4, matchEntered, matchRouter(router), matchExact(FieldDestinationIP, ip)}, nil}
 		},
-		// The value has the slot above the router, and a flag above both if the switch answers.
+		// The high word of the value is the slot. If the switch answers, it is a flag instead, above the router.
 		shapeGatewayARP: func(address, _, value uint64) Rule {
 			network, ip := unpackWords(address)
 			slot, router := unpackWords(value)
@@ -182,9 +182,9 @@ func compileLocalGateway(record entry.Record) flowList {
 		ownAddress = newFlow(shapeGatewayOwnAddress, router, ip, 0)
 		outbound, inbound = newFlow(shapeGatewayRoutedOutbound, router, uint64(gateway.Network), slot<<32|ip), newFlow(shapeGatewayRoutedInbound, router, 0, 0)
 	}
-	arpValue := slot<<32 | router
+	arpValue := slot << 32
 	if gateway.IsSoleCandidate {
-		arpValue |= soleCandidateFlag << 32
+		arpValue = soleCandidateFlag<<32 | router
 	}
 	return flowList{
 		outbound, inbound, newFlow(shapeGatewayTunnel, router, address, 0), newFlow(shapeGatewayZone, slot, router, address),

@@ -35,7 +35,8 @@ var mtuFeature = feature{
 		{TableFragmentMTU, priorityOverride, []Match{matchIPv4, matchMasked(RegisterMTU, MTUFragmentChecked, MTUFragmentChecked|MTUExceeded)}, []Action{Resubmit{TableLocalSwitch}}},
 		{TableFragmentMTU, priorityOverride, []Match{matchIPv4, matchMTUExceeded}, newSharedRequest(RequestOversized, meterInboundError)},
 	},
-	successors: map[shape][]shape{shapeFloatingInbound: {shapeFloatingInbound, shapeFloatingFragment}},
+	successors:      map[shape][]shape{shapeFloatingInbound: {shapeFloatingInbound, shapeFloatingFragment}},
+	unusedValueBits: map[shape]uint64{shapeFloatingFragment: math.MaxUint32},
 	templates: map[shape]template{
 		// A fragment for a floating IP is checked before TableFragments. The userspace datapath joins only fragments
 		// with equal recirculation IDs, and those from the agent have none. RegisterNeighborIP has the port's network.

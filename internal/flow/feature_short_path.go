@@ -36,7 +36,8 @@ var shortPathFeature = feature{
 			{TableDirection, priorityGuard + 4, []Match{matchIPv4, matchTenantKnown, matchFragment}, repeatTenantLookup},
 			{TableDirection, priorityGuard + 5, []Match{matchValid, matchIPv4, matchTenantKnown, matchExact(FieldConntrackProtocol, ProtocolSCTP)}, repeatTenantLookup},
 		}),
-	successors: map[shape][]shape{shapeForeignOwnerless: {shapeForeignOwnerless, shapeLongPath}},
+	successors:      map[shape][]shape{shapeForeignOwnerless: {shapeForeignOwnerless, shapeLongPath}},
+	unusedValueBits: map[shape]uint64{shapeLongPath: 1},
 	templates: map[shape]template{
 		shapeLongPath: func(slot, _, _ uint64) Rule {
 			return Rule{TableOwners, priorityNormal + 5, []Match{excludeRelated(matchValid), matchIPv4, matchExact(RegisterSlot, slot)},

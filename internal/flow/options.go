@@ -13,6 +13,8 @@ type Revision struct {
 	// isAffected is indexed by shape, and spares most flows any further work.
 	isAffected [256]bool
 	successors map[shape][]shape
+	// unusedValueBits is indexed by shape.
+	unusedValueBits [256]uint64
 	// static has the converted form of each static flow, or the zero Flow if that is obsolete.
 	static map[Key]Flow
 }
@@ -42,6 +44,9 @@ func newRevision(selected []*feature) *Revision {
 		r.isAffected[kind] = true
 	}
 	for _, declared := range selected {
+		for kind, bits := range declared.unusedValueBits {
+			r.unusedValueBits[kind] = bits
+		}
 		for kind, successors := range declared.successors {
 			if earlier, isTaken := r.successors[kind]; isTaken {
 				// One occurrence of kind stands for the flow that the other feature adds to.
@@ -98,7 +103,9 @@ func (r *Revision) appendConverted(flows []Flow, previous Flow) []Flow {
 		return append(flows, previous.packFlags())
 	}
 	for _, kind := range successors {
-		flows = append(flows, previous.withShape(kind).packFlags())
+		successor := previous.withShape(kind)
+		successor.Value &^= r.unusedValueBits[kind]
+		flows = append(flows, successor.packFlags())
 	}
 	return flows
 }

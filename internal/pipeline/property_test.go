@@ -136,9 +136,10 @@ func TestDiffBetweenUnrelatedViews(t *testing.T) {
 }
 
 // TestKeyIdentifiesMatch checks both directions: one key has one match, and one match has one key.
+// One text also has one value, or an agent would write a flow that its switch already has.
 func TestKeyIdentifiesMatch(t *testing.T) {
 	seen, kinds := map[flow.Flow]bool{}, map[entry.Kind]bool{}
-	keys := map[string]flow.Key{}
+	keys, isKnownText := map[string]flow.Key{}, map[string]bool{}
 	getMatch := func(current flow.Flow) string {
 		match, _, _ := strings.Cut(current.String(), " actions=")
 		return match
@@ -159,7 +160,11 @@ func TestKeyIdentifiesMatch(t *testing.T) {
 				if key, found := keys[match]; found {
 					require.Equal(t, key, current.Key, "keys of %s", match)
 				}
-				seen[current], keys[match] = true, current.Key
+				text := current.String()
+				if isKnownText[text] {
+					t.Errorf("two values have the text %s", text)
+				}
+				seen[current], keys[match], isKnownText[text] = true, current.Key, true
 			}
 		}
 	}
