@@ -52,6 +52,9 @@ func (srv *Server) receiveDatagrams(ctx context.Context) {
 		}
 		c, now := found.(*connection), time.Now()
 		feedback := c.stream.HandleDatagram(now.Add(-datagram.GetReadDelay(socket, now)), buffer[:size], source, &batch)
+		if feedback.LostCount > 0 && srv.packetLimiter.IsLossAnswered(feedback.LostAt) {
+			feedback.LostCount = 0
+		}
 		srv.packetLimiter.DetectOverflow(now, feedback.RoundTrip, feedback.CoveredCount, feedback.LostCount)
 		c.addFeedback(now, feedback.RoundTrip, feedback.LostCount)
 		srv.sender.pacer.ChargePackets(len(batch.Packets))

@@ -64,7 +64,7 @@ func (r *round) prepare() bool {
 	loadLimit := r.getLoadLimit(now)
 	r.pacer.SetLoadLimit(loadLimit)
 	isRedundant = isRedundant && loadLimit == 0
-	r.pacer.Refill(now, linkRate, len(srv.sessions))
+	srv.packetLimiter.AddCharged(r.pacer.Refill(now, linkRate, len(srv.sessions)))
 	r.policies[repairAsLink] = datagram.NewRepairPolicy(isRedundant, srv.GetSendDelay(), len(srv.sessions))
 	r.policies[repairAsLossyPath] = datagram.NewRepairPolicy(srv.packetLimiter.HasRoomForRedundancy(), srv.GetSendDelay(), len(srv.sessions))
 	status := srv.fillStatus(&r.status)

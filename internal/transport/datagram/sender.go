@@ -64,7 +64,8 @@ type Sender struct {
 	// Tail loss probes are sent until base has reached urgentEnd.
 	urgentEnd      uint64
 	lossProbeCount int
-	lastSent       time.Time
+	// previousSent is lastSent as of the start of the last message.
+	lastSent, previousSent time.Time
 
 	request   request
 	roundTrip time.Duration
@@ -117,6 +118,8 @@ type Feedback struct {
 	RoundTrip time.Duration
 	// CoveredCount is the number of packets since those of the previous acknowledgement, and LostCount the number of new losses.
 	CoveredCount, LostCount int
+	// LostAt is when the packet before the last message was sent. That message has probably revealed the losses.
+	LostAt time.Time
 }
 
 // NewSender returns a sender for the connection between localAddress and peerAddress.
@@ -246,7 +249,7 @@ func (s *Sender) needsLossProbe() bool {
 
 func (s *Sender) sendMessage(now time.Time, message []byte, delivery Delivery, policy RepairPolicy, batch *Batch) {
 	start := s.getEnd()
-	s.unacknowledged = append(s.unacknowledged, message...)
+	s.unacknowledged, s.previousSent = append(s.unacknowledged, message...), s.lastSent
 	interval := idleRequestInterval
 	if delivery == DeliveryUrgent {
 		s.urgentEnd, s.lossProbeCount = s.getEnd(), 0
@@ -327,7 +330,7 @@ func (s *Sender) HandleDatagram(now time.Time, packet []byte, source netip.AddrP
 		s.validatePath(now, received, source, batch)
 		return feedback
 	}
-	feedback.LostCount = int(max(received.lostCount, s.lostCount) - s.lostCount)
+	feedback.LostCount, feedback.LostAt = int(max(received.lostCount, s.lostCount)-s.lostCount), s.previousSent
 	feedback.CoveredCount = max(int(max(received.highestNumber, s.highestNumber)-s.highestNumber), feedback.LostCount)
 	s.highestNumber, s.lostCount = max(received.highestNumber, s.highestNumber), max(received.lostCount, s.lostCount)
 	if s.request.number != 0 && received.highestNumber == s.request.number {

@@ -40,6 +40,7 @@ type pair struct {
 	segmentCount, fallbackCount, sentSize int
 	datagramCount                         int
 	acknowledgedLosses                    int
+	lostAt                                time.Time
 }
 
 type delivery struct {
@@ -76,7 +77,9 @@ func (p *pair) SetReadDeadline(time.Time) error { return nil }
 func (p *pair) Write(packet []byte) (int, error) {
 	p.transmit(packet, false, func(packet []byte) {
 		var batch Batch
-		p.acknowledgedLosses += p.sender.HandleDatagram(p.now, packet, agentAddress, &batch).LostCount
+		if feedback := p.sender.HandleDatagram(p.now, packet, agentAddress, &batch); feedback.LostCount > 0 {
+			p.acknowledgedLosses, p.lostAt = p.acknowledgedLosses+feedback.LostCount, feedback.LostAt
+		}
 		p.transmitBatch(&batch)
 	})
 	return len(packet), nil
@@ -225,6 +228,18 @@ func TestProbeRepairsTailLoss(t *testing.T) {
 	require.Empty(t, p.received)
 	p.advance(time.Millisecond)
 	p.requireDelivered()
+}
+
+func TestLossIsDatedBeforeTheMessageThatRevealsIt(t *testing.T) {
+	p := newActivePair(t)
+	p.policy.IsRedundant = false
+	p.dropNext(1)
+	sentAt := p.now
+	p.send(100, DeliveryDeferred)
+	p.advance(300 * time.Millisecond)
+	p.send(100, DeliveryUrgent)
+	p.advance(3 * time.Millisecond)
+	require.Equal(t, sentAt, p.lostAt)
 }
 
 func TestGapIsRepairedInOneRoundTrip(t *testing.T) {

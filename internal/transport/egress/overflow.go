@@ -46,7 +46,8 @@ func (l *PacketLimiter) DetectOverflow(now time.Time, roundTrip time.Duration, c
 	hasQueue := 2*s.queuedCount >= max(s.roundTripCount, minOverflowReportCount)
 	if !l.isOverloaded && hasQueue && s.lossReportCount >= minOverflowReportCount && float64(s.lostCount) > maxRandomLoss*float64(s.coveredCount) {
 		l.beginOverload(now)
-		l.packetRate, l.lastHalving, l.lastCongestion, l.congestedCount, l.clearCount = l.getFloorRate(), now, now, 1, 0
+		l.recordCongestion(now)
+		l.packetRate, l.lastHalving, l.congestedCount = l.getFloorRate(), now, 1
 		l.beginInterval(now)
 	}
 }

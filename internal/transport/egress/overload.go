@@ -63,7 +63,7 @@ func (l *PacketLimiter) detectOverload(now time.Time, roundTrip time.Duration, l
 	switch {
 	case loss > maxRandomLoss:
 		l.floorLoss = 0
-	case roundTrip-l.minRoundTrip > maxQueueingDelay && (l.isLossExcessive(loss-maxExcessLoss) || starvesBulk):
+	case roundTrip-l.minRoundTrip > maxQueueingDelay+l.jitter.meanSpread && (l.isLossExcessive(loss-maxExcessLoss) || starvesBulk):
 		// The margin is doubled, because 2% of random loss often exceeds maxExcessLoss in minPacketCount packets.
 	case l.floorCount == floorAdjustmentCount && l.growthCount > floorAdjustmentCount:
 	default:

@@ -61,8 +61,8 @@ func (p *Pacer) GetCPUPressure() float64 {
 // SetLoadLimit bounds the mean rate from the next Refill on, whatever the link allows. A packetRate of 0 ends that.
 func (p *Pacer) SetLoadLimit(packetRate float64) { p.loadLimit = packetRate }
 
-// Refill adds the tokens since its last call. linkRate is that of a PacketLimiter.
-func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) {
+// Refill adds the tokens since its last call. linkRate is that of a PacketLimiter. It returns the number of packets charged in that time.
+func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) (chargedCount int) {
 	p.packetRate = linkRate
 	burst := peakBurstTime.Seconds() * linkRate
 	if batchDuration := time.Duration(p.batchDuration.Load()); batchDuration <= slowBatchDuration {
@@ -74,7 +74,8 @@ func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) {
 		p.packetRate = min(p.packetRate, p.loadLimit)
 	}
 	added, paid := now.Sub(p.lastRefill).Seconds()*p.packetRate, 0.0
-	p.unpaidCount = min(p.unpaidCount+float64(p.chargedCount.Swap(0)), maxUnpaidTime.Seconds()*p.packetRate)
+	chargedCount = int(p.chargedCount.Swap(0))
+	p.unpaidCount = min(p.unpaidCount+float64(chargedCount), maxUnpaidTime.Seconds()*p.packetRate)
 	if linkRate < getPeakRate(sessionCount) {
 		burst = 2 * RoundInterval.Seconds() * p.packetRate // A late round makes up for one other.
 	}
@@ -88,6 +89,7 @@ func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) {
 		p.unpaidCount = 0
 	}
 	p.tokens, p.lastRefill = min(p.tokens+added-paid, burst), now
+	return chargedCount
 }
 
 // GetRate returns the packets per second as of the last Refill.

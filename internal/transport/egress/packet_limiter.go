@@ -66,8 +66,10 @@ type PacketLimiter struct {
 	// floorStart is the time of floorCount's last increase.
 	floorStart, lastCongestion, lastHalving time.Time
 	overloadState
+	recoveryState
 
 	baseRoundTrip, lastRoundTrip time.Duration
+	jitter                       jitterEstimate
 	// floorLoss and floorDelay are what the lowest rate did not end. They are tolerated for as long as the means show them.
 	floorLoss, meanLoss   float64
 	floorDelay, meanDelay time.Duration
@@ -75,6 +77,7 @@ type PacketLimiter struct {
 	intervalStart        time.Time
 	roundTrips           []time.Duration
 	sentCount, lostCount int
+	chargedCount         int
 	bulkDelay            time.Duration
 	bulk                 Statistics
 
@@ -98,6 +101,13 @@ func (l *PacketLimiter) AddSent(now time.Time, packetCount int) (packetRate floa
 	defer l.mutex.Unlock()
 	l.sentCount += packetCount
 	return l.getRate(), l.isLossy(now) && l.hasRoomForRedundancy()
+}
+
+// AddCharged records packetCount packets that take a part of the limit without waiting for it. See Pacer.ChargePackets.
+func (l *PacketLimiter) AddCharged(packetCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.chargedCount += packetCount
 }
 
 func (l *PacketLimiter) isLossy(now time.Time) bool {
@@ -181,7 +191,7 @@ func (l *PacketLimiter) AddFeedback(now time.Time, roundTrip time.Duration, lost
 }
 
 func (l *PacketLimiter) beginInterval(now time.Time) {
-	l.intervalStart, l.roundTrips, l.sentCount, l.lostCount, l.bulkDelay = now, l.roundTrips[:0], 0, 0, 0
+	l.intervalStart, l.roundTrips, l.sentCount, l.chargedCount, l.lostCount, l.bulkDelay = now, l.roundTrips[:0], 0, 0, 0, 0
 }
 
 func (l *PacketLimiter) isLossExcessive(loss float64) bool {
@@ -191,7 +201,10 @@ func (l *PacketLimiter) isLossExcessive(loss float64) bool {
 func (l *PacketLimiter) adjustRate(now time.Time) {
 	slices.Sort(l.roundTrips)
 	roundTrip, loss := l.roundTrips[len(l.roundTrips)/50], float64(l.lostCount)/float64(max(l.sentCount, minPacketCount))
-	sentRate := float64(l.sentCount) / now.Sub(l.intervalStart).Seconds()
+	median, duration := l.roundTrips[len(l.roundTrips)/2], now.Sub(l.intervalStart)
+	// usedRate is the part of the limit that the interval has used.
+	sentRate, usedRate := float64(l.sentCount)/duration.Seconds(), float64(l.sentCount+min(l.chargedCount, l.sentCount))/duration.Seconds()
+	l.jitter.addSpread(median - roundTrip)
 	queueTime := time.Duration(float64(l.sessionCount) / l.getRate() * float64(time.Second))
 	// An agent reports a loss when its next packet arrives, so these losses precede the halving.
 	if now.Sub(l.lastHalving) < queueTime {
@@ -205,17 +218,22 @@ func (l *PacketLimiter) adjustRate(now time.Time) {
 	isDraining := l.lastRoundTrip-roundTrip >= minDrain
 	l.baseRoundTrip, l.lastRoundTrip = min(cmp.Or(l.baseRoundTrip, roundTrip)+baseDrift, roundTrip), roundTrip
 	delay := roundTrip - l.baseRoundTrip
-	l.hasQueue = l.roundTrips[len(l.roundTrips)/2]-l.baseRoundTrip > targetDelay
+	l.hasQueue = median-l.baseRoundTrip > targetDelay
 	l.meanDelay += time.Duration(meanWeight * float64(delay-l.meanDelay))
 	rate, floor := l.getRate(), l.getFloorRate()
 	if l.isOverloaded { // Bulk takes the deltas' queue for part of its path, so each would tolerate more of the other's.
 		l.bulkDelay = min(l.bulkDelay, targetDelay)
 	}
-	toleratedDelay := maxQueueingDelay + l.bulkDelay + min(queueTime, MaxQueueTime)/queueTimeDivisor
-	if delay > 2*min(l.floorDelay, l.meanDelay)+toleratedDelay || l.isLossExcessive(loss) || showsOverload {
-		l.congestedCount, l.clearCount, l.lastCongestion = l.congestedCount+1, 0, now
-	} else {
+	toleratedDelay := maxQueueingDelay + l.bulkDelay + l.jitter.getTolerance() + min(queueTime, MaxQueueTime)/queueTimeDivisor
+	isDelayed, isLosing := delay > 2*min(l.floorDelay, l.meanDelay)+toleratedDelay, l.isLossExcessive(loss) || showsOverload
+	if l.congestedCount++; !isDelayed && !isLosing {
 		l.congestedCount, l.clearCount = 0, l.clearCount+1
+		l.recordClearInterval(usedRate)
+		l.jitter.acceptDeferredDelay()
+	} else if l.jitter.deferredDelay = 0; l.congestedCount == 1 && !isLosing && rate > floor && l.jitter.deferDelay(delay) {
+		return
+	} else {
+		l.recordCongestion(now)
 	}
 	switch {
 	case l.congestedCount == 0 && l.isOverloaded && !isConfirmed:
@@ -230,15 +248,18 @@ func (l *PacketLimiter) adjustRate(now time.Time) {
 		if l.isOverloaded {
 			l.packetRate += floor * (1 - rateDecrease) // Growth by a factor alone would take seconds to leave that floor.
 		}
+		l.recoverRate(rate, duration)
 		if rate > 2*floor {
 			l.floorCount = 0
 		}
 	case sentRate < floor/2: // An idle controller causes no congestion.
 	case rate > floor && showsOverload && l.isLossExcessive(loss):
-		l.packetRate, l.lastHalving = max(floor, min(rate, sentRate)/2), now
+		l.packetRate, l.lastHalving, l.isRecovering = max(floor, min(rate, sentRate)/2), now, false
+	case l.isRecovering: // It has overshot by up to two steps.
+		l.packetRate, l.isRecovering = max(floor, rate/2), false
 	case isDraining, l.packetRate == 0 && l.congestedCount < onsetCount:
 	case rate > floor:
-		l.packetRate = max(floor, min(rate, max(sentRate, min(rate/2, 2*sentRate)))*rateDecrease)
+		l.packetRate = max(floor, min(rate, max(usedRate, min(rate/2, 2*usedRate)))*rateDecrease)
 	case l.floorCount < floorAdjustmentCount:
 		l.floorCount, l.floorStart = l.floorCount+1, now
 	case showsOverload && now.Sub(l.floorStart) < lossyDuration: // Handshakes and retransmissions may fill the link for a while.

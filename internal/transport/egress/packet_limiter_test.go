@@ -20,6 +20,8 @@ type bottleneck struct {
 	slowShare float64
 	// maxStall bounds a delay of all packets that changes every 30 ms, as on a host that lacks CPU time.
 	maxStall, stall time.Duration
+	// meanJitter is that of an exponential delay of each round trip, as on a starved host.
+	meanJitter time.Duration
 	// bulkDelay is the queue that a Scheduler has announced.
 	bulkDelay time.Duration
 	// waitingCount transfers get only the least window.
@@ -64,6 +66,9 @@ func (b *bottleneck) run(duration time.Duration) (throughput float64, delay time
 			roundTrip := b.baseRoundTrip + b.stall + time.Duration((b.queueLength/b.packetRate+random.Float64()/1000)*float64(time.Second))
 			if random.Float64() < b.slowShare {
 				roundTrip += 30 * time.Millisecond
+			}
+			if b.meanJitter > 0 {
+				roundTrip += time.Duration(random.ExpFloat64() * float64(b.meanJitter))
 			}
 			b.limiter.AddFeedback(b.now, roundTrip, 0)
 		}
