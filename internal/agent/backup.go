@@ -41,9 +41,15 @@ func (s *selector) maintainBackups() {
 		case second:
 			request = backupRequest{m.epoch, first.peerName}
 		}
-		// A controller that lags, or has loaded a checkpoint, is asked again.
-		if request != c.backup || c.status.BackupEpoch != request.epoch {
-			c.backup = request
+		// A controller that lags, or has loaded a checkpoint, is asked again. One that lacks capacity
+		// refuses all of its agents, so they back off: their probes would take a part of its packet budget.
+		switch {
+		case request != c.backup:
+			c.backup, c.backupAskedSince = request, s.now
+			s.probeStandby(c)
+		case c.status.BackupEpoch == request.epoch:
+			c.backupAskedSince = s.now
+		case s.now-c.lastProbe >= (s.now-c.backupAskedSince)/2: // The usual probes repeat the request too.
 			s.probeStandby(c)
 		}
 	}

@@ -70,6 +70,8 @@ type contact struct {
 	askTime, confirmedTime instant
 	lastProbe, nextProbe   instant
 	backup                 backupRequest
+	// backupAskedSince is when backup was set, or the contact last served it.
+	backupAskedSince instant
 }
 
 // transport performs the selector's decisions. No method blocks, or calls the selector.

@@ -68,6 +68,7 @@ type model struct {
 	dials, hellos       []string
 	reasons             []error
 	statusRequestCount  int
+	standbyProbeCount   int
 	earliestHelloByName map[string]time.Duration
 }
 
@@ -93,6 +94,9 @@ func (m *model) getConnection(c *contact) *modelConnection {
 
 func (m *model) sendProbe(c *contact, probe *protocol.Probe) {
 	m.getConnection(c).probe = probe
+	if !m.getConnection(c).hasHello {
+		m.standbyProbeCount++
+	}
 	if probe.RequestsStatus {
 		m.statusRequestCount++
 	}

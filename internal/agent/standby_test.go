@@ -80,3 +80,25 @@ func TestLargeFleetSpreadsTheReplacementOfItsSecondStandbys(t *testing.T) {
 	}
 	require.Less(t, earlyCount, seedCount/3)
 }
+
+func TestBackupsWithoutCapacityGetFewProbes(t *testing.T) {
+	runWithSeeds(t, 5, func(t *testing.T, seed uint64) {
+		m, backupEpoch := newSteadyModel(t, seed, 5), uint64(7)
+		m.selector.master.epoch = backupEpoch
+		m.completeStatus = func(c *modelConnection) { c.status.OffersBackup, c.status.BackupEpoch = true, backupEpoch }
+		countProbes := func() int {
+			m.runFor(10 * time.Second)
+			m.standbyProbeCount = 0
+			m.runFor(time.Minute)
+			return m.standbyProbeCount
+		}
+		usualCount := countProbes()
+		backupEpoch = 0
+		require.Less(t, countProbes(), usualCount*3/2)
+		backupEpoch = 7
+		m.runFor(5 * reviewInterval)
+		for _, c := range m.selector.contacts {
+			require.True(t, m.selector.isBackup(c))
+		}
+	})
+}
