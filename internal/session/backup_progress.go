@@ -225,11 +225,14 @@ func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPendin
 	hasCapacity := now.Sub(s.congestedAt) > congestionHoldDown && srv.GetSendDelay() < backup.MaxThreshold && !srv.getLoad().IsSaturated
 	s.lacksCapacity.Store(!hasCapacity)
 	threshold, masters, lateCount := max(time.Duration(s.threshold.Load()), backup.MinThreshold), make([]*backup.Master, 0, 64), 0
+	failingCount := 0
 	for name, value := range s.masters.Range {
 		m := value.(*backedUpMaster)
 		isPending = m.Update(sent, threshold, now) || isPending
 		verdict := srv.verdicts.Load().FindSuspect(name.(string))
-		m.isFailing = verdict.GetIsStalled() && !verdict.IsRecovering
+		if m.isFailing = verdict.GetIsStalled() && !verdict.IsRecovering; m.isFailing {
+			failingCount++
+		}
 		m.isInTime.Store(m.IsReporting(now) && !m.IsLate)
 		m.isStalled.Store(m.IsLate && m.Lag >= stalledLag)
 		if masters = append(masters, &m.Master); m.IsLate {
@@ -243,8 +246,9 @@ func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPendin
 		// one with a verdict, whose agents soon move, and one that alone is far behind, as on a starved host.
 		isDue, isExempt := m.IsLate && hasCapacity, m.isFailing || m.Lag >= backup.SlowLag && lateCount <= max(1, len(masters)/4)
 		// Under a heavy load every master is late by design, and each backup's delta takes the place of a session's.
+		// After the loss of several masters, the agents that have not moved within the budget were lost with them.
 		if srv.sender.hasHeavyLoad.Load() {
-			isDue, isExempt = m.IsLate && m.isFailing && !srv.isLinkOverloaded.Load(), true
+			isDue, isExempt = m.IsLate && m.isFailing && !srv.isLinkOverloaded.Load(), failingCount == 1
 		}
 		if m.budget.Admit(isDue && !isExempt, now) || isDue && isExempt {
 			m.gap.Store(&gap{m.SentVersion, min(m.SentVersion, sent.GetVersionBefore(now.Add(-m.Lag-maxDeliveryTime)))})

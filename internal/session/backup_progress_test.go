@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/session/backup"
 )
 
@@ -23,4 +24,29 @@ func TestBackupSendsAsSoonAsItsOwnDeltasAreInTime(t *testing.T) {
 	srv.sender.sendDelay.Store(0)
 	srv.updateMasters(&sent, start.Add(12*time.Millisecond))
 	require.Equal(t, &gap{sentVersion: 1}, master.gap.Load())
+}
+
+func TestBackupsOfSeveralLostMastersEndUnderAHeavyLoad(t *testing.T) {
+	for _, names := range [][]string{{"a"}, {"a", "b"}} {
+		srv, start := newTestServer(), time.Now()
+		var suspects []*protocol.Suspect
+		for _, name := range names {
+			master := &backedUpMaster{}
+			master.RecordReport(1, start)
+			srv.backups.masters.Store(name, master)
+			suspects = append(suspects, &protocol.Suspect{Name: name, IsStalled: true})
+		}
+		srv.SetSuspects(suspects, true)
+		srv.sender.hasHeavyLoad.Store(true)
+		var sent backup.Timeline
+		sent.RecordVersion(2, start)
+		var sendingDuration time.Duration
+		for elapsed := progressInterval; elapsed <= 2*time.Second; elapsed += progressInterval {
+			if srv.updateMasters(&sent, start.Add(elapsed)); srv.backups.findMaster("a").gap.Load() != nil {
+				sendingDuration += progressInterval
+			}
+		}
+		require.Greater(t, sendingDuration, 300*time.Millisecond, "a backup outlasts the agents' stay")
+		require.Equal(t, len(names) > 1, sendingDuration < 700*time.Millisecond, "%d lost masters: %v", len(names), sendingDuration)
+	}
 }
