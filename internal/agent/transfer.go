@@ -21,10 +21,17 @@ func (s *selector) isSaturationShared() bool {
 // A silent master may be dead, unless a standby has since answered without a verdict.
 func (s *selector) needsTransfer() bool {
 	m := &s.master
-	if m.contact == nil || !m.status.IsSaturated && !s.isSaturationShared() {
+	if m.contact == nil || !m.status.IsSaturated && !s.isSaturationShared() || s.isMasterCatchingUp() {
 		return false
 	}
 	return m.failure != errSilent || s.findVerdict() == nil && slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.confirmedTime >= m.failureStart })
+}
+
+// isMasterCatchingUp reports whether the master has not served the agent yet, and is far behind for a reason of its own, such as
+// an outage. It was the agent's last resort, and has no work that could follow the agent.
+func (s *selector) isMasterCatchingUp() bool {
+	m := &s.master
+	return !m.isSwept() && m.status.GetStaleness() > progressTimeout && !m.status.IsSaturationShared
 }
 
 // lacksPreferredContact reports whether the agent could dial a controller that it prefers to its master. That one may have returned, and would end a saturation.

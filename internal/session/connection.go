@@ -266,7 +266,7 @@ func (srv *Server) fillStatus(status *protocol.Status) *protocol.Status {
 	verdicts, load := srv.verdicts.Load(), srv.getLoad()
 	*status = protocol.Status{
 		IsSaturated:        load.IsSaturated && !load.IsStuck,
-		IsSaturationShared: load.IsShared,
+		IsSaturationShared: load.IsSharedAt(staleness),
 		IsCongested:        srv.isLinkOverloaded.Load(),
 		BacklogMs:          uint32(backlog.Milliseconds()),
 		Suspects:           verdicts.GetSuspects(),

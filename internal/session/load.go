@@ -156,8 +156,9 @@ func (srv *Server) hasSpareCapacity() bool { return srv.load.hasSpareCapacity.Lo
 
 // sharesSaturation reports whether the controller lags as most masters do.
 func (srv *Server) sharesSaturation() bool {
+	staleness, _ := srv.config.GetReplicaLag()
 	load := srv.getLoad()
-	return load.IsSaturated && load.IsShared
+	return load.IsSaturated && load.IsSharedAt(staleness)
 }
 
 // isOutsideShare reports whether the controller is too slow to be the master of c's agent.

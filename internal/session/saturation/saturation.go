@@ -32,6 +32,8 @@ const (
 	senderSheddingDelay = 1500 * time.Millisecond
 	// A lag that begins above minCatchUpLag is from a pause, a partition or a restart, and says nothing about the capacity.
 	minCatchUpLag = time.Second
+	// maxExcessStaleness is the staleness, beyond outlierFactor times the median lag, up to which a controller shares a saturation.
+	maxExcessStaleness = 5 * time.Second
 	// The share rises by one in each recovery interval in which the lag stays within MaxLag of that median. The interval grows
 	// by relapseFactor, up to maxRecoveryInterval, if the controller has to shed again after a rise, within relapseDuration.
 	minRecoveryInterval, maxRecoveryInterval = 2 * time.Second, time.Minute
@@ -78,6 +80,11 @@ type State struct {
 
 // Keeps reports whether the agent whose uniform hash is agentHash is within the share.
 func (s *State) Keeps(agentHash uint64) bool { return int(agentHash%FullShare) < s.Share }
+
+// IsSharedAt is IsShared, unless the controller's staleness is far above the masters' lag, as after an outage. Any of them then serves an agent sooner.
+func (s *State) IsSharedAt(staleness time.Duration) bool {
+	return s.IsShared && staleness < maxExcessStaleness+outlierFactor*s.MedianLag
+}
 
 // IsAheadOfMedian reports whether the controller lags no more than the median master, and less than the slowest. An agent that returns to it then evens the load out.
 func (s *State) IsAheadOfMedian() bool { return s.Lag <= s.MedianLag && s.Lag < s.MaxLag }

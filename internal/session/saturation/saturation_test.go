@@ -149,3 +149,11 @@ func TestSaturatedMasterIsAheadOnlyOfSlowerOnes(t *testing.T) {
 		require.Equal(t, expected, m.state.IsAheadOfMedian())
 	}
 }
+
+func TestControllerThatIsFarBehindSharesNoSaturation(t *testing.T) {
+	state := State{IsShared: true, MedianLag: time.Second}
+	require.True(t, state.IsSharedAt(5*time.Second))
+	require.False(t, state.IsSharedAt(35*time.Second))
+	state.MedianLag = 30 * time.Second
+	require.True(t, state.IsSharedAt(35*time.Second))
+}
