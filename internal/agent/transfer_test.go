@@ -139,3 +139,49 @@ func TestSaturatedMasterThatFallsSilentWithItsStandbysIsLeftInTime(t *testing.T)
 		m.waitUntil(abandonTimeout+minBackoff, func() bool { return len(m.hellos) > 0 })
 	})
 }
+
+func TestStayWithASlowMasterThatDeliversGrowsWithTheCluster(t *testing.T) {
+	for _, test := range []struct {
+		controllerCount int
+		stalenessMs     uint32
+		expected        time.Duration
+	}{{5, 0, 0}, {15, 0, 400 * time.Millisecond}, {15, 1000, 0}, {40, 0, maxStayDuration - stayDuration}} {
+		m := newSteadyModel(t, 1, test.controllerCount)
+		slow := m.selector.candidates[0]
+		m.completeStatus = func(c *modelConnection) {
+			if c.status.Suspects = []*protocol.Suspect{{Name: slow.Name}}; c.candidate == slow {
+				c.status.StalenessMs = test.stalenessMs
+			}
+		}
+		start := m.elapsed
+		m.waitUntil(time.Second, func() bool { return len(m.reasons) > 0 })
+		require.InDelta(t, test.expected, m.elapsed-start, float64(3*answerSpread), "%+v", test)
+	}
+}
+
+func TestShortVerdictOnASlowMasterOfALargeClusterMovesNoAgent(t *testing.T) {
+	m := newSteadyModel(t, 1, 15)
+	suspect := &protocol.Suspect{Name: m.selector.master.Name}
+	m.completeStatus = func(c *modelConnection) { c.status.Suspects = []*protocol.Suspect{suspect} }
+	m.runFor(300 * time.Millisecond)
+	suspect.IsRecovering = true
+	m.runFor(5 * time.Second)
+	require.Empty(t, m.reasons)
+}
+
+// A zone returns. Its agents reach its stale controllers first, while the snapshots saturate the others, which admit no transfer.
+func TestAgentLeavesALastResortThatCatchesUpDuringASharedSaturation(t *testing.T) {
+	runWithSeeds(t, 20, func(t *testing.T, seed uint64) {
+		m := newSteadyModel(t, seed, 9)
+		m.setBehavior(0, 9, behaviorSilent)
+		m.runFor(35 * time.Second)
+		m.completeStatus = func(c *modelConnection) {
+			c.status.IsSaturated, c.status.IsSaturationShared = true, m.behaviors[c.Name] == behaviorHealthy
+		}
+		m.setBehavior(0, 3, behaviorLagging)
+		m.waitUntil(10*time.Second, func() bool { return m.selector.master.contact != nil })
+		m.runFor(100 * time.Millisecond)
+		m.setBehavior(3, 9, behaviorHealthy)
+		m.waitUntil(3*time.Second, m.isServed)
+	})
+}
