@@ -246,9 +246,9 @@ func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPendin
 		// one with a verdict, whose agents soon move, and one that alone is far behind, as on a starved host.
 		isDue, isExempt := m.IsLate && hasCapacity, m.isFailing || m.Lag >= backup.SlowLag && lateCount <= max(1, len(masters)/4)
 		// Under a heavy load every master is late by design, and each backup's delta takes the place of a session's.
-		// After the loss of several masters, the agents that have not moved within the budget were lost with them.
+		// After the loss of several masters, their agents have moved before one pass over them ends, or were lost with them.
 		if srv.sender.hasHeavyLoad.Load() {
-			isDue, isExempt = m.IsLate && m.isFailing && !srv.isLinkOverloaded.Load(), failingCount == 1
+			isDue, isExempt = m.IsLate && m.isFailing && failingCount == 1 && !srv.isLinkOverloaded.Load(), true
 		}
 		if m.budget.Admit(isDue && !isExempt, now) || isDue && isExempt {
 			m.gap.Store(&gap{m.SentVersion, min(m.SentVersion, sent.GetVersionBefore(now.Add(-m.Lag-maxDeliveryTime)))})

@@ -26,7 +26,7 @@ func TestBackupSendsAsSoonAsItsOwnDeltasAreInTime(t *testing.T) {
 	require.Equal(t, &gap{sentVersion: 1}, master.gap.Load())
 }
 
-func TestBackupsOfSeveralLostMastersEndUnderAHeavyLoad(t *testing.T) {
+func TestSeveralLostMastersGetNoBackupUnderAHeavyLoad(t *testing.T) {
 	for _, names := range [][]string{{"a"}, {"a", "b"}} {
 		srv, start := newTestServer(), time.Now()
 		var suspects []*protocol.Suspect
@@ -40,13 +40,7 @@ func TestBackupsOfSeveralLostMastersEndUnderAHeavyLoad(t *testing.T) {
 		srv.sender.hasHeavyLoad.Store(true)
 		var sent backup.Timeline
 		sent.RecordVersion(2, start)
-		var sendingDuration time.Duration
-		for elapsed := progressInterval; elapsed <= 2*time.Second; elapsed += progressInterval {
-			if srv.updateMasters(&sent, start.Add(elapsed)); srv.backups.findMaster("a").gap.Load() != nil {
-				sendingDuration += progressInterval
-			}
-		}
-		require.Greater(t, sendingDuration, 300*time.Millisecond, "a backup outlasts the agents' stay")
-		require.Equal(t, len(names) > 1, sendingDuration < 700*time.Millisecond, "%d lost masters: %v", len(names), sendingDuration)
+		srv.updateMasters(&sent, start.Add(100*time.Millisecond))
+		require.Equal(t, len(names) == 1, srv.backups.findMaster("a").gap.Load() != nil, "%d lost masters", len(names))
 	}
 }
