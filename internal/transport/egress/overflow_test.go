@@ -53,3 +53,22 @@ func TestChargedPacketsTakeUpToHalfOfACongestedLink(t *testing.T) {
 		require.InEpsilon(t, expectedRate, sentCount, 0.01, "%d charged packets/s", chargedRate)
 	}
 }
+
+func TestChargedPacketsTakeAQuarterOfTheLoadLimitOnAFasterLink(t *testing.T) {
+	const loadLimit = 40_000
+	for linkRate, expectedRate := range map[float64]int{200_000: 30_000, 50_000: 25_000, 20_000: 10_000} {
+		p, now, sentCount := &Pacer{}, time.Now(), 0
+		p.SetLoadLimit(loadLimit)
+		for p.Refill(now, linkRate, testSessionCount); p.HasBudget(); {
+			p.AddPackets(1)
+		}
+		for range time.Second / RoundInterval {
+			now = now.Add(RoundInterval)
+			p.ChargePackets(loadLimit / int(time.Second/RoundInterval))
+			for p.Refill(now, linkRate, testSessionCount); p.HasBudget(); sentCount++ {
+				p.AddPackets(1)
+			}
+		}
+		require.InEpsilon(t, expectedRate, sentCount, 0.01, "a link of %v packets/s", linkRate)
+	}
+}

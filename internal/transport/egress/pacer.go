@@ -23,7 +23,9 @@ const (
 	maxDebtTime = 14 * time.Millisecond
 	// Charged packets take at most maxChargedShare of a congested link's budget, so changes advance whatever the agents send.
 	maxChargedShare = 0.5
-	maxUnpaidTime   = 100 * time.Millisecond
+	// They take less of the load limit, which is below the link's rate. The deltas' bytes hardly fall with their number, so half of it would hold them for 500 ms.
+	maxChargedLoadShare = 0.25
+	maxUnpaidTime       = 100 * time.Millisecond
 )
 
 // Pacer is the token bucket of the deltas' packets. It delays nothing while the link and the CPU keep up.
@@ -83,13 +85,21 @@ func (p *Pacer) Refill(now time.Time, linkRate float64, sessionCount int) (charg
 		burst = min(burst, float64(sessionCount)+2*RoundInterval.Seconds()*p.packetRate)
 	}
 	if linkRate < getPeakRate(sessionCount) || p.loadLimit > 0 {
-		paid = min(math.Floor(p.unpaidCount), maxChargedShare*added)
+		paid = min(math.Floor(p.unpaidCount), p.getChargedShare(linkRate)*added)
 		p.unpaidCount -= paid
 	} else {
 		p.unpaidCount = 0
 	}
 	p.tokens, p.lastRefill = min(p.tokens+added-paid, burst), now
 	return chargedCount
+}
+
+// getChargedShare leaves the deltas no more than they would have of linkRate without the load limit.
+func (p *Pacer) getChargedShare(linkRate float64) float64 {
+	if p.loadLimit == 0 {
+		return maxChargedShare
+	}
+	return max(maxChargedLoadShare, 1-(1-maxChargedShare)*linkRate/p.packetRate)
 }
 
 // GetRate returns the packets per second as of the last Refill.
