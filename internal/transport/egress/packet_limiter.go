@@ -226,6 +226,7 @@ func (l *PacketLimiter) adjustRate(now time.Time) {
 	}
 	toleratedDelay := maxQueueingDelay + l.bulkDelay + l.jitter.getTolerance() + min(queueTime, MaxQueueTime)/queueTimeDivisor
 	isDelayed, isLosing := delay > 2*min(l.floorDelay, l.meanDelay)+toleratedDelay, l.isLossExcessive(loss) || showsOverload
+	l.recordDelay(now, isDelayed)
 	if l.congestedCount++; !isDelayed && !isLosing {
 		l.congestedCount, l.clearCount = 0, l.clearCount+1
 		l.recordClearInterval(usedRate)

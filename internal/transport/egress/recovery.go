@@ -14,6 +14,16 @@ type recoveryState struct {
 	targetRate float64
 	// isRecovering means that the last increase was such a step.
 	isRecovering bool
+	// isDelayed describes the last interval. lastDrain is the end of the first one after a delayed one.
+	isDelayed bool
+	lastDrain time.Time
+}
+
+func (r *recoveryState) recordDelay(now time.Time, isDelayed bool) {
+	if r.isDelayed && !isDelayed {
+		r.lastDrain = now
+	}
+	r.isDelayed = isDelayed
 }
 
 // recordClearInterval requires mutex.
@@ -40,10 +50,10 @@ func (l *PacketLimiter) recoverRate(rate float64, intervalDuration time.Duration
 	l.packetRate, l.isRecovering = max(l.packetRate, recoveredRate), recoveredRate > l.packetRate
 }
 
-// IsLossAnswered reports whether the rate has been halved since sentAt, the time of a lost packet.
+// IsLossAnswered reports whether the rate has been halved, or a queue has drained, since sentAt, the time of a lost packet.
 // A loss shows only when the session's next packet arrives, which may be after the recovery.
 func (l *PacketLimiter) IsLossAnswered(sentAt time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return sentAt.Before(l.lastHalving)
+	return sentAt.Before(l.lastHalving) || !l.isDelayed && sentAt.Before(l.lastDrain)
 }

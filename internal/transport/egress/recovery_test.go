@@ -55,3 +55,14 @@ func TestDecreaseCountsChargedPackets(t *testing.T) {
 	}
 	require.InEpsilon(t, rateDecrease*limit, l.GetRate(), 0.01)
 }
+
+func TestLossBehindAQueueIsAnsweredOnceItHasDrained(t *testing.T) {
+	b := newBottleneck()
+	b.packetRate, b.queueLimit = 30_000, 5000
+	b.run(100 * time.Millisecond)
+	sentAt := b.now.Add(-time.Millisecond)
+	require.False(t, b.limiter.IsLossAnswered(sentAt))
+	b.packetRate = 1e6
+	b.run(100 * time.Millisecond)
+	require.True(t, b.limiter.IsLossAnswered(sentAt))
+}
