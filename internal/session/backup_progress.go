@@ -24,6 +24,8 @@ const (
 	overflowReportTimeout = backup.MaxReportInterval + 50*time.Millisecond
 	// maxDeliveryTime is how long after a master has reported a change it may still arrive. It covers a heavy tenant's interval and a repair.
 	maxDeliveryTime = 60 * time.Millisecond
+	// Under a heavy load, a master that is silent for minFailureSilence is about to get a verdict. After maxFailureSilence its agents have moved.
+	minFailureSilence, maxFailureSilence = 5 * tickInterval, 3 * time.Second
 	// backupFeatureVersion is active only once every controller reports its progress.
 	backupFeatureVersion = 5
 )
@@ -215,6 +217,16 @@ func (srv *Server) exchangeProgress(ctx context.Context) {
 	}
 }
 
+// countSilentMasters returns the number of masters whose reports have just ended.
+func (s *backupState) countSilentMasters(now time.Time) (silentCount int) {
+	for _, value := range s.masters.Range {
+		if silence := value.(*backedUpMaster).GetSilence(now); silence >= minFailureSilence && silence < maxFailureSilence {
+			silentCount++
+		}
+	}
+	return silentCount
+}
+
 // updateMasters sets the gaps of the masters that are late. It reports whether any master lags.
 func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPending bool) {
 	s := &srv.backups
@@ -223,16 +235,15 @@ func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPendin
 	}
 	// The send delay has no hold-down, because each stall of this process raises it once.
 	hasCapacity := now.Sub(s.congestedAt) > congestionHoldDown && srv.GetSendDelay() < backup.MaxThreshold && !srv.getLoad().IsSaturated
-	s.lacksCapacity.Store(!hasCapacity)
+	// One pass over the agents of several masters would take longer than their move, so they must not stay for it.
+	hasMassFailover := srv.sender.hasHeavyLoad.Load() && s.countSilentMasters(now) > 1
+	s.lacksCapacity.Store(!hasCapacity || hasMassFailover)
 	threshold, masters, lateCount := max(time.Duration(s.threshold.Load()), backup.MinThreshold), make([]*backup.Master, 0, 64), 0
-	failingCount := 0
 	for name, value := range s.masters.Range {
 		m := value.(*backedUpMaster)
 		isPending = m.Update(sent, threshold, now) || isPending
 		verdict := srv.verdicts.Load().FindSuspect(name.(string))
-		if m.isFailing = verdict.GetIsStalled() && !verdict.IsRecovering; m.isFailing {
-			failingCount++
-		}
+		m.isFailing = verdict.GetIsStalled() && !verdict.IsRecovering
 		m.isInTime.Store(m.IsReporting(now) && !m.IsLate)
 		m.isStalled.Store(m.IsLate && m.Lag >= stalledLag)
 		if masters = append(masters, &m.Master); m.IsLate {
@@ -246,9 +257,8 @@ func (srv *Server) updateMasters(sent *backup.Timeline, now time.Time) (isPendin
 		// one with a verdict, whose agents soon move, and one that alone is far behind, as on a starved host.
 		isDue, isExempt := m.IsLate && hasCapacity, m.isFailing || m.Lag >= backup.SlowLag && lateCount <= max(1, len(masters)/4)
 		// Under a heavy load every master is late by design, and each backup's delta takes the place of a session's.
-		// After the loss of several masters, their agents have moved before one pass over them ends, or were lost with them.
 		if srv.sender.hasHeavyLoad.Load() {
-			isDue, isExempt = m.IsLate && m.isFailing && failingCount == 1 && !srv.isLinkOverloaded.Load(), true
+			isDue, isExempt = m.IsLate && m.isFailing && !hasMassFailover && !srv.isLinkOverloaded.Load(), true
 		}
 		if m.budget.Admit(isDue && !isExempt, now) || isDue && isExempt {
 			m.gap.Store(&gap{m.SentVersion, min(m.SentVersion, sent.GetVersionBefore(now.Add(-m.Lag-maxDeliveryTime)))})

@@ -42,5 +42,8 @@ func TestSeveralLostMastersGetNoBackupUnderAHeavyLoad(t *testing.T) {
 		sent.RecordVersion(2, start)
 		srv.updateMasters(&sent, start.Add(100*time.Millisecond))
 		require.Equal(t, len(names) == 1, srv.backups.findMaster("a").gap.Load() != nil, "%d lost masters", len(names))
+		require.Equal(t, len(names) > 1, srv.backups.lacksCapacity.Load(), "%d lost masters", len(names))
+		srv.updateMasters(&sent, start.Add(maxFailureSilence))
+		require.False(t, srv.backups.lacksCapacity.Load(), "an earlier loss costs no capacity")
 	}
 }
