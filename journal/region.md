@@ -191,3 +191,13 @@ The return's limit is about 3 s: 750 MB from 10 masters at 200 Mbit/s.
 5. **A view in transfer delays its switch's other changes.** That was not separated from the causes above.
 
 No run went beyond the target, because none met it.
+
+## Question for a small cluster
+
+What do the round trips look like while the packet limiter slows down without a drop? One machine has no steal time, and the samples of the earlier runs are 500 ms apart. Eight masters record every acknowledgement and every adjustment.
+
+## Question for a slice
+
+Do the changes to the limiter, the backups and the agents end the collapse after the zone's loss? And are the returned switches late because 370 simulated agents share 8 vCPUs? Six masters serve two fifths of the agents, and the lost zone's fleets get twice the machines.
+
+A second slice asks what the three later changes gain, and whether a load limit of 52,000 packets a second is better than 40,000. Half of the masters have each.
