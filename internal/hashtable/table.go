@@ -153,9 +153,12 @@ func (t *Table[K, V]) getDistance(from, to int) int {
 	return to - from
 }
 
+// HasRoom reports whether the table holds count keys without growing.
+func (t *Table[K, V]) HasRoom(count int) bool { return count*4 <= len(t.slots)*3 }
+
 // Reserve makes room for count keys in all. The load stays at or below 3/4.
 func (t *Table[K, V]) Reserve(count int) {
-	if count*4 > len(t.slots)*3 {
+	if !t.HasRoom(count) {
 		t.resize(max(count*8/5+1, len(t.slots)*3/2))
 	}
 }

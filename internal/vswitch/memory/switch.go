@@ -58,7 +58,7 @@ func (s *Switch) Apply(batch *vswitch.Batch) error {
 	}
 	// Any put may be a replacement, so their number is only a lower bound of the final size.
 	s.table.Reserve(batch.Puts)
-	s.table.narrow.Reserve(s.table.narrow.Len() + batch.ExpectedGrowth)
+	s.table.reserveNarrow(s.table.narrow.Len() + batch.ExpectedGrowth)
 	for index := range batch.Puts {
 		put := &batch.Puts[index]
 		s.prefetchWrite(batch, len(batch.Deletes)+index+prefetchDistance)

@@ -1,6 +1,8 @@
 package memory
 
 import (
+	"math/rand/v2"
+
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/hashtable"
 )
@@ -32,8 +34,18 @@ func (t *flowTable) Reserve(flows []flow.Flow) {
 			wideCount++
 		}
 	}
-	t.narrow.Reserve(len(flows) - wideCount)
+	t.reserveNarrow(len(flows) - wideCount)
 	t.wide.Reserve(wideCount)
+}
+
+// reserveNarrow varies the size of a large table by up to 1/staggerDivisor. The switches of a fleet share a machine, and
+// those with a large tenant's flows would otherwise all grow at the same change, which takes that machine for seconds.
+func (t *flowTable) reserveNarrow(count int) {
+	const minStaggeredCount, staggerDivisor = 100_000, 10
+	if count >= minStaggeredCount && !t.narrow.HasRoom(count) {
+		count += rand.IntN(2*count/staggerDivisor) - count/staggerDivisor
+	}
+	t.narrow.Reserve(count)
 }
 
 func (t *flowTable) Prefetch(key *flow.Key) {
