@@ -201,3 +201,5 @@ What do the round trips look like while the packet limiter slows down without a 
 Do the changes to the limiter, the backups and the agents end the collapse after the zone's loss? And are the returned switches late because 370 simulated agents share 8 vCPUs? Six masters serve two fifths of the agents, and the lost zone's fleets get twice the machines.
 
 A second slice asks what the three later changes gain, and whether a load limit of 52,000 packets a second is better than 40,000. Half of the masters have each.
+
+One machine of 32 cores then repeats the site loss at 13,000 packets/s, with the agents' logs: why did one run with the new limiter take 132 s to rebalance?
