@@ -30,8 +30,21 @@ func hasEdges(id entry.PartitionID) bool {
 	return kind == entry.PartitionLocalPorts || kind == entry.PartitionRouter || kind == entry.PartitionRules
 }
 
-func affectsReachability(record entry.Record) bool {
-	return hasEdges(record.Partition) || record.Kind() == entry.KindConjunction
+// getRemotePartition returns the partition of the members that record refers to, if it is a rule with a remote group.
+func getRemotePartition(record entry.Record) (id entry.PartitionID, found bool) {
+	var remoteGroup uint32
+	var isEgress bool
+	switch record.Kind() {
+	case entry.KindRule:
+		remoteGroup, isEgress = record.Rule().RemoteGroup, record.Rule().Egress
+	case entry.KindIPv6Rule:
+		remoteGroup, isEgress = record.IPv6Rule().RemoteGroup, record.IPv6Rule().Egress
+	}
+	kind := entry.PartitionSources
+	if isEgress {
+		kind = entry.PartitionDestinations
+	}
+	return entry.NewPartitionID(kind, remoteGroup), remoteGroup != 0
 }
 
 // isSliceable reports whether the flows of the partition apply only to the packets of ports that reach it.
@@ -87,10 +100,10 @@ func (g *graph) addRecord(record entry.Record) {
 		g.addInterface(record.Partition, record.RouterInterface().Network)
 	case entry.KindIPv6Interface:
 		g.addInterface(record.Partition, record.IPv6Interface().Network)
-	case entry.KindRule:
-		g.addRule(record.Partition, record.Rule().RemoteGroup, record.Rule().Egress)
-	case entry.KindIPv6Rule:
-		g.addRule(record.Partition, record.IPv6Rule().RemoteGroup, record.IPv6Rule().Egress)
+	case entry.KindRule, entry.KindIPv6Rule:
+		if remote, found := getRemotePartition(record); found && g.isRelevant(remote) {
+			g.edges[record.Partition] = append(g.edges[record.Partition], remote)
+		}
 	}
 }
 
@@ -108,16 +121,6 @@ func (g *graph) finishRouter() {
 		}
 	}
 	g.networks = g.networks[:0]
-}
-
-func (g *graph) addRule(rules entry.PartitionID, remoteGroup uint32, isEgress bool) {
-	kind := entry.PartitionSources
-	if isEgress {
-		kind = entry.PartitionDestinations
-	}
-	if remote := entry.NewPartitionID(kind, remoteGroup); remoteGroup != 0 && g.isRelevant(remote) {
-		g.edges[rules] = append(g.edges[rules], remote)
-	}
 }
 
 func (g *graph) addPublicNetworks(set partitionSet) {

@@ -70,13 +70,32 @@ func (s *Scheduler) MayDefer(recordCount int) bool { return s.isLarge(recordCoun
 
 // Defer takes from next the records that can wait, and adds those that no longer can. selectInput is the view after next.
 func (s *Scheduler) Defer(next *Write, selectInput Selector) {
-	if s.isLarge(len(next.Removed)+len(next.Added)) ||
-		s.IsPending() && (slices.ContainsFunc(next.Removed, affectsReachability) || slices.ContainsFunc(next.Added, affectsReachability)) {
+	if s.isLarge(len(next.Removed)+len(next.Added)) || s.IsPending() && s.affectsPendingViews(next) {
 		s.plan(next, selectInput)
 	}
 	if s.IsPending() {
 		s.distribute(next)
 	}
+}
+
+// affectsPendingViews reports whether next can change which ports reach a pending partition, or collides with one.
+// plan reads the rules and routers of all tenants, so one call for each of their changes would starve the slices.
+func (s *Scheduler) affectsPendingViews(next *Write) bool {
+	hasConjunction := false
+	affectsReachability := func(record entry.Record) bool {
+		switch record.Kind() {
+		case entry.KindRoute, entry.KindIPv6Route:
+			return false
+		case entry.KindRule, entry.KindIPv6Rule:
+			remote, found := getRemotePartition(record)
+			return found && s.byPartition[remote] != nil
+		case entry.KindConjunction:
+			hasConjunction = true
+		}
+		return hasEdges(record.Partition)
+	}
+	return slices.ContainsFunc(next.Removed, affectsReachability) || slices.ContainsFunc(next.Added, affectsReachability) ||
+		hasConjunction && len(s.findCollisions(next)) > 0
 }
 
 // plan closes the views that an active port reaches, opens new ones, and decides which ports are inactive.
