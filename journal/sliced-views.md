@@ -75,6 +75,26 @@ An earlier series at `dac694e8`, on a busier host, had 125 (5.8 stolen) and 1,33
 
 At `35cbd08a`, on a host that took 9.5 to 11 cores, one run of `crash-leader` each had a p99 of 22.7 ms in the fault window with `churn` and 15.7 without. The steady windows had 119 and 16.7: one stall of 240 ms in `receive`, beside a collection in the fleet, set the former.
 
+### With all 4,000 agents, the slices starved
+
+All runs above had a fifth of the agents. `--profile nalora --scenario steady --fairness --duration 12s` with all of them broke the 5 s bound, which `b605e35` keeps. Each row is one run on 32 cores, with the stolen cores in parentheses.
+
+| Build | Others' p50 / p99, ms | Slowest transaction, ms | Switches with a late change | Fleet bytes per flow |
+|---|---|---|---|---|
+| `b605e35` | 20 / 1,972 (1.4); 18 / 1,825 (0.3) | 2,597; 2,424 | 0; 0 | 107; 105 |
+| `764c2ca3` | 3,042 / 10,107 (2.9); 3,045 / 9,750 (1.2) | 15,618; 15,016 | 3,983; 3,983 | 183; 175 |
+| It, without backups | 1,336 / 7,510 (0.9) | 12,899 | 3,974 | 187 |
+| It, without slices | 7.2 / 1,885 (0.3) | 2,561 | 0 | 124 |
+| It, with a turn per core | 280 / 3,139 (0.05) | 4,733 | 0 | 150 |
+| Fewer plans, with a turn per four cores as before | 19 / 3,306 (0.3) | 5,627 | 501 | 147 |
+| Fewer plans, with a turn per two cores | 35 / 3,243 (1.7) | 4,905 | 0 | 152 |
+| **Fewer plans, with a turn per core** | 12 / 2,430 (0.7); 12 / 2,173 (0.4) | 3,325; 3,342 | 0; 0 | 141; 138 |
+
+- **Plans.** While a view was pending, every change of any tenant's rules or routes read the whole graph again. `Scheduler.plan` had 64 of the fleets' 150 s of CPU time. Slower slices left views pending for longer, which caused more plans. A route now causes none, and a rule only if its remote group is pending. A real agent paid for those plans too.
+- **Turns.** A fleet gave slices a quarter of its cores, to protect the other changes. With a fifth of the agents, a quarter, half and all of the cores gave the others a p99 of 349, 402 and 336 beside `both`, whose own slowest took 1,096, 921 and 714. Beside `launch` they had 8.8, 9.3 and 9.6.
+
+Slices still cost a saturated fleet more than one batch does: copying the records to their buckets had 12 s of CPU time in 10 s. An in-memory switch gains nothing from them; Open vSwitch does.
+
 ## Gateways
 
 A new candidate of a gateway got its routing domain in one batch. It is now inactive like a port: its `LocalGateway` entries follow the last slice. The election needed no change, because a candidate already claims nothing before the switch has the flow of its zone.

@@ -16,8 +16,9 @@ import (
 
 // This file writes the views that package slicing has deferred.
 
-// fleetSliceTurns keeps the slices of a fleet's agents from taking all cores, which separate hypervisors would not share.
-var fleetSliceTurns = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+// fleetSliceTurns keeps the slices of a fleet's agents from filling the run queues, which separate hypervisors would not share.
+// Fewer turns than cores make the slices late, and gain the other changes nothing. See journal/sliced-views.md.
+var fleetSliceTurns = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 type sliceState struct {
 	// table.writeLock guards scheduler and fence, which is that of the last write.
