@@ -72,7 +72,7 @@ func TuneGarbageCollector(ctx context.Context) {
 		if liveBytes <= largeHeapBytes {
 			continue
 		}
-		if false && cycle.isDue(now, allocatedBytes, liveBytes*uint64(percent)/100) {
+		if cycle.isDue(now, allocatedBytes, liveBytes*uint64(percent)/100) {
 			runtime.GC()
 			continue
 		}
