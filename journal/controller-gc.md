@@ -37,3 +37,44 @@ One controller with that intent, 400 agents and 20,000 changes/s on 8 cores show
 With that, pipelined batches and checkpoints that bypass the page cache, the same controller's p99 fell from 230 to 42 ms, in one run each. Collections came every 16 s instead of every 6, and still delayed changes by 50 to 150 ms. The gains were not separated.
 
 The first version tripled the goal at once. On 23 virtual machines, a site's loss raised the live heap by 0.4 GB, and populating three times that took 0.2 to 0.5 cores of each survivor while it was behind. Further headroom is now populated at a tenth of a core, and used only once it is resident.
+
+## Collections and backups
+
+A [backup](passive-backups.md) cannot replace a master that is slow at the same time as itself, so the alignment above was questioned.
+
+**At `nalora`, collections do not coincide,** although the replicas allocate alike. In 97 s with five controllers and 40 agents, the leader collected every 8 s and the others every 16 to 18. Of 35 collections, the nearest two ended 90 ms apart, and a mark phase took 27 to 58 ms on 4 shared cores.
+
+**Above 1 GiB they coincide by design.** `bench --profile nalora-10x --agent-fraction 0.025 --scenario steady --duration 64s`, with five controllers on one machine of 32 cores, one run each:
+
+| | Aligned | Not aligned ("goruntime: let each controller collect at its own time") |
+|---|---|---|
+| p50; p99; worst, in ms | 9.2; 68; 269 | 8.6; 54; 209 |
+| Stolen cores | 2.0 | 1.1 |
+| The slowest 1% that met a collection | 35 of 94 | 1 of 100 |
+| False elections | 0 | 2 |
+
+The alignment stays. The steal differs enough to explain the p99, and nine tenths of the slowest changes waited in the phase `client` in both runs. The elections were not traced; a leader that collects alone is slower than its followers, which is what the failure detector looks for. With 40 masters, one would also be collecting nearly all the time, and a controller with a congested link is no backup. Aligning only the controllers of one zone would keep a master's backups free. It was not built, because only separate machines can measure it.
+
+**Fewer objects.** Two thirds of a mark phase's samples were cache misses at the pages' data and slots. One allocation for both ("pagetree: keep a page's data and slots in one allocation") removes a third of the objects. It was removed again:
+
+| Alternately, or side by side | Two allocations | One |
+|---|---|---|
+| A forced collection in `BenchmarkApply -profile nalora-5x`, in ms of CPU time | 763, 438 | 719, 352 |
+| A concurrent mark phase in those runs | 385 to 470 | 365 to 480 |
+| A mark phase during a replay at `nalora-10x` | 88 to 164 | 83 to 130 |
+| The restore at `nalora-10x`, in s | 6.6, 6.8, 6.3 | 7.0, 6.8, 7.0 |
+
+A restored heap is marked about four times faster than one that has grown by single writes, presumably because its pages are in order in memory. What remains is a tree without pointers.
+
+## Released pages
+
+On separate machines, a returned voter took 90,000 page faults a second for the first 3 s of its catch-up, and executed at half its rate. Its resident memory had fallen by 700 MB after an aligned collection. Such a collection can come at half of the heap's goal, and the runtime's scavenger then releases what exceeds the heap of that moment by a tenth. That takes seconds, and the population had passed those addresses at once. Any burst could meet that gap, such as the one after a zone's loss.
+
+The population now starts again whenever the runtime has released memory. After a replay at `nalora-10x` and two forced collections, one run each:
+
+| Resident MiB | Before the collections | After 3 s | After 9 s | After 18 s |
+|---|---|---|---|---|
+| Before | 8,380 | 7,651 | 7,356 | 7,356 |
+| After | 8,420 | 8,078 | 8,421 | 8,421 |
+
+The gain in a catch-up on those machines was not measured by itself. `TestPopulatorRepeatsWhatTheRuntimeHasReleased` fails without the change.

@@ -67,3 +67,14 @@ In one run at `nalora-10x` with 20,000 changes/s offered, on 16 cores, `get all 
 **The watch's memory.** The command now formats each part of a transaction into its spool, through `Client.WatchParts`. Its memory at that size has not been measured since.
 
 **The failure.** Only the controller of the first page has the snapshot. A read leaves a controller whose probe is 50 ms late, another one answers `out_of_range` once the listing has outlasted the history, and the client's search for the version skipped the controllers that are not responsive. A test with a paused controller reproduces that error. That this was the cause in the run is inferred, not traced. Since `dc88d91b` the search asks those controllers too: last, and for 2 s in all (`TestListingWaitsBrieflyForTheOnlyControllerThatHasItsVersion`).
+
+**After that fix** the test passed at `764c2ca3`, in one run with the whole intent of `nalora-10x`, three controllers and 5,000 changes/s. All processes shared 4 cores, which they saturated, so controllers stalled often: the slowest acknowledgement took 4 s. `GOGC=50` kept them within 30 GB. At that rate the history covers about 70 s, so each listing outlasted it, as at 20,000 changes/s.
+
+| Step | Time | Its memory |
+|---|---|---|
+| `List` from one controller, 5.6 million resources | 108 s | |
+| `get all -o json`, 1,343 MB | 223 s, beside builds and tests | 244 MiB |
+| `get all --watch -o json`, until it is current | 159 s; then at most 979 ms behind for 15 s | 265 MiB, against 2,634 before |
+| The Go client's listing and watch | 80 s; then at most 577 ms behind | |
+
+The load kept its rate, the watch's mirror equaled a final listing, and a controller peaked at 7,644 MiB. Four fifths of the command's CPU time is the formatting of JSON. No run has yet passed at 20,000 changes/s, which needs about 12 cores.

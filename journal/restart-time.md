@@ -84,3 +84,42 @@ On separate machines with 8 vCPUs (`b34a40c`, one run), all eight controllers lo
 | Three that had been cut off, and lacked 390,000 changes, are current | 17.5 s |
 
 **The target of 5 s is missed by 1 s,** and by more for a member that must catch up from the log. No write was timed, and the restart of a process at ten times Nalora was not measured again. The next step is to start the restore before the log is open.
+
+## A fourth attempt
+
+The samples of the [runs on separate machines](ten-times-nalora.md#the-second-full-run) show where a restart of 11.3 s at ten times Nalora and a [returning zone's](region.md#what-stands-in-the-way) 10 to 19 s went. Each row is one controller with 8 vCPUs.
+
+| Controller | Phase | Time | What it did |
+|---|---|---|---|
+| After SIGKILL | Log, checkpoint and views | 6.1 s | It computed on 6.5 cores. |
+| | The 238,000 changes since its last increment | 4.3 s | It executed 55,000 a second, against a load of 20,000. Four cores were idle. The 11.3 s end with a log line, which followed 0.9 s later. |
+| A returned voter | The first 80,000 of 450,000 changes | 3 s | It took 90,000 page faults a second, and executed 26,000 changes a second. |
+| | The rest | 7.5 s | It executed 50,000 a second. |
+| A returned non-voter | No progress | 5 s | It had no upstream. |
+| | Its 490,000 changes | 12 s | It executed 40,000 a second, and 25,000 during page faults. |
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| The leader crashed during the catch-up, and its successor's first commit took 1.5 s. No member serves a subscriber before that. The returned non-voters timed out on 13 upstreams in a row, and then avoided each for 5 s. | An upstream's timeout starts when the leader has confirmed a read in its term. | In `TestCatchUpContinuesAfterALateFirstCommit`, the rest of the catch-up takes 0.3 s instead of 2.6. |
+| The runtime's scavenger had released 700 MB of the populated heap. | The heap is [populated again](controller-gc.md#released-pages). | See there. |
+| A restore decoded each resource twice, into new memory. It summed the usage in a map per part, and copied the watch's names one `Put` at a time. | The scans reuse their resource, the sums are in pages, and the names are loaded like a checkpoint. | Below |
+
+The restore was timed on a real data directory: `nalora-10x` after 75 s at 20,000 changes/s and a SIGKILL, with a checkpoint of 585 MB, 22 increments and a log of 444 MB. It had 4 cores and a warm page cache.
+
+| | Before | After |
+|---|---|---|
+| From the start of the process until the state is restored, alternately | 8.4, 7.8, 7.7 s | 6.6, 6.8, 6.9 s |
+| Its core-seconds | 31.5, 29.7, 29.0 | 24.8, 25.4, 25.6 |
+| Core-seconds in one profile each, on a quieter host: the usage | 3.9 | 1.8 |
+| Deriving the views | 6.1 | 4.6 |
+| The names | 0.8 | 0.2 |
+| The garbage collector | 1.8 | 1.2 |
+| Unchanged: filling the view store; decoding the checkpoint; sorting the increments; opening the log | 5.8; 2.5; 1.5; 3.2 | 5.4; 2.4; 1.3; 2.8 |
+
+### What stands in the way
+
+**The target of 5 s is still missed.** A restart takes one and a half times its restore, plus half the time of the outage and of the log since the last increment, because the load continues at a third of the replay's rate. That leaves about 2.5 s for the restore, and these changes make it about 5.2 s on those machines, by proportion. They gain 15%; the fifth in the commit's message came from single runs.
+
+- **The replay** takes 13 µs per change here. The executing goroutine is 95% busy and the publishing one 77%, and neither has a dominant part: a third of the former waits for the cache misses of its prefetching. Only parallel execution would help, or increments from a peer in place of the log. A zone's 490,000 changes therefore need 6 to 10 s.
+- **The views** are half of the restore. A checkpoint would have to contain them.
+- **Pebble's `CheckLevels`** spends 1.2 of its 1.8 core-seconds on a description of each key's table, which it uses only in an error. It is the check for damage in deleted entries, so it stays.

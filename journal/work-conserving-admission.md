@@ -126,5 +126,5 @@ Replays beside 2,000 changes/s of tenants with 60,000 ports, at `11ecdaf8`. One 
 ## What stands in the way
 
 - **A flood's first 10,000 calls** arrive within 40 ms, on the stream that the other tenants use. One goroutine of the controller decodes them in order, at about 10 µs each, and it learns a call's tenant only then. Whether the p99 of 12 s is below 30 ms depends on whether that takes 90 or 190 ms. Converting equal refusals once in the client would save 1.7 µs each, and was not kept.
-- **A backlog that is released at once** starts at 2,300 changes/s, and the rate needs a second to triple. The switches' capacity shows only when it is used.
+- **A backlog that is released at once** starts at 2,300 changes/s, and the rate needs a second to triple. The switches' capacity shows only when it is used. A wrong guess was that the client's growing pause after a refusal sets the tail. With 10,000 creations at once beside 2,000 changes/s, and one controller and 80 agents on 4 cores, alternately: the backlog's p99 was 3.5, 4.3 and 3.9 s, and 3.5, 3.5 and 3.9 s with a constant pause of 250 to 500 ms. Only its slowest change gained, 0.6 to 1.3 s. The other tenants' p99 was 47 to 158 ms in those runs, so those cores had no room for a higher rate. A constant pause would also make a lasting flood retry four times as often, so it was not kept.
 - **`both`** is limited by the size of its atomic transaction: see [sliced-views.md](sliced-views.md#what-stands-in-the-way).
