@@ -64,6 +64,7 @@ With an emulator and another test on the same cores, the first candidate once he
 | The simulation | New candidates never replaced an unreachable holder of an earlier list, because it still answered their ARP probes. A later list now suffices, if other hypervisors answer. |
 | The simulation, in 18 of 2,000 seeds | A candidate never asked a holder whose agent had been silent. That agent sends nothing by itself once it is no candidate, and its switch still returns the probes. |
 | The kernel datapath, in 10 of 10 runs | A holder that resumed claimed again within 40 ms. It took its successor's queued question for an answer, and the probes of its earlier claim for new ones. |
+| [Stalls of random processes](stalls-in-packet-tests.md) | A holder that stalled for 400 ms during a move repeated its claim under the new list. The next holder took that for a failover, so the wait ended before the handover, which then waited for a hold-down. Such a claim now keeps the earlier list's version. `TestStallDuringAMoveNeitherSettlesNorDelaysIt` has it, and 6,000 seeds of random faults with stalls pass before and after. |
 | The kernel datapath | It leaves the rewrite of an ICMP type to `ovs-vswitchd`, where a later conntrack action has no effect. A gateway's echo reply now recirculates first. |
 | Open vSwitch 3.1 | Its userspace datapath does not translate the packet that an ICMP error quotes, so the lengths are checked before the translation. |
 

@@ -4,7 +4,7 @@
 
 **Method.** Each test ran in its own process, five to nine at once on five cores. At random times all of its processes, or a random 30% of them, got `SIGSTOP`. A stall lasted between 8% and 100% of a maximum of 0.5 to 2 s, and the mean time between two was 1 to 3 s.
 
-**Cause.** The userspace datapath reads each device through a packet socket with the default buffer of 208 KiB, which holds about 250 small packets. The tests' streams sent 1,000 a second and required that none be lost, so a switch that did not run for 250 ms failed them. The product was right in every failure below.
+**Cause.** The userspace datapath reads each device through a packet socket with the default buffer of 208 KiB, which holds about 250 small packets. The tests' streams sent 1,000 a second and required that none be lost, so a switch that did not run for 250 ms failed them. The product was right in every failure of this table. The same stalls found one [defect of the election](gateway-election.md#failures).
 
 | Test | Cause | Replacement |
 |---|---|---|

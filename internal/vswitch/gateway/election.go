@@ -194,7 +194,12 @@ func (e *Elector) isQueued(current *state, tunnelIP entry.IP) bool {
 }
 
 func (e *Elector) claimGateway(current *state) {
-	e.setHolder(current, e.tunnelIP, max(current.term, current.Generation<<termCounterWidth)+1)
+	term := max(current.term, current.Generation<<termCounterWidth)
+	// A holder that only repeats its claim keeps the earlier list's term, so a preceding candidate still awaits the handover and skips its hold-down.
+	if current.holder == e.tunnelIP && current.hasEarlierClaim() && current.getRank(e.tunnelIP) > 0 {
+		term = current.term
+	}
+	e.setHolder(current, e.tunnelIP, term+1)
 	current.isConfirmed, current.hasForeignHolder, current.probeCount = true, false, 0
 	e.restartAnnouncements(current)
 }

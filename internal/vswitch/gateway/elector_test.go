@@ -81,6 +81,20 @@ func TestGatewayIsSettledOnlyAfterItsHandover(t *testing.T) {
 	}
 }
 
+func TestStallDuringAMoveNeitherSettlesNorDelaysIt(t *testing.T) {
+	s := newSimulation(t, 1, 0, 1)
+	s.hosts[1].hasFlows = false
+	s.setCandidates(1, 0)
+	s.runFor(time.Second)
+	s.now = s.now.Add(2 * maxStall)
+	s.runFor(time.Second)
+	require.True(t, s.hosts[0].elector.states[testRouter].isConfirmed)
+	require.Empty(t, s.hosts[1].elector.ListSettled())
+	s.hosts[1].hasFlows = true
+	s.runFor(3 * TickInterval)
+	s.requireHolder(1)
+}
+
 func TestGatewayIsSettledDuringAHoldDown(t *testing.T) {
 	s := newSimulation(t, 1, 0, 1)
 	s.hosts[0].hasSwitch = false
