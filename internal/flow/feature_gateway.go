@@ -94,11 +94,6 @@ var gatewayFeature = feature{
 		shapeFirstCandidate: func(router, _, tunnelIP uint64) Rule {
 			return Rule{TableGatewayHolder, priorityNormal, []Match{matchRouter(router)}, []Action{SetField{registerHolder, tunnelIP}}}
 		},
-		// The second lookup selects the sender's floating IP, if it has one.
-		shapeGatewayRoute: func(router, prefix, _ uint64) Rule {
-			return Rule{TableRoutes, priorityRouteBase + uint16(2*(prefix>>32)), appendPackedPrefix([]Match{matchIPv4, matchRouter(router)}, FieldDestinationIP, prefix),
-				[]Action{SetField{RegisterRouter, routerExitFlag | router}, Resubmit{TableRoutes}}}
-		},
 		// It outranks the provider network's own route for the same prefix.
 		shapeGatewayNextHop: func(scope, prefix, nextHop uint64) Rule {
 			network, router := unpackWords(scope)
@@ -131,7 +126,7 @@ var gatewayFeature = feature{
 				prefix := packPrefix(route.Destination)
 				flows := flowList{newFlow(shapeGatewayNextHop, packWords(route.Network, router), prefix, uint64(route.NextHop))}
 				if route.Destination.Length > 0 {
-					flows[1] = newFlow(shapeGatewayRoute, uint64(router), prefix, 0)
+					flows[1] = NewRoute(router, entry.Route{Destination: route.Destination, NextHop: gatewayNextHop})
 				}
 				return flows
 			},
@@ -169,4 +164,12 @@ func ParseHolderRule(rule Rule) (router uint32, holder entry.IP, isValid bool) {
 	router, holder = uint32(rule.Matches[0].Value.Low), entry.IP(set.Value)
 	expected := NewHolderRule(router, holder)
 	return router, holder, rule.Table == expected.Table && rule.Priority == expected.Priority && slices.Equal(rule.Matches, expected.Matches) && slices.Equal(rule.Actions, expected.Actions)
+}
+
+// gatewayNextHop, without a network, marks a flow of shapeRoute that leads to the gateway. A route keeps its key when its next hop moves there.
+const gatewayNextHop entry.IP = 1<<32 - 1
+
+// newGatewayRouteActions repeats the lookup of routes, which then selects the sender's floating IP, if it has one.
+func newGatewayRouteActions(router uint64) []Action {
+	return []Action{SetField{RegisterRouter, routerExitFlag | router}, Resubmit{TableRoutes}}
 }

@@ -103,7 +103,6 @@ const (
 	shapeGatewayOutboundMTU
 	shapeGatewayInboundMTU
 	shapeFirstCandidate
-	shapeGatewayRoute
 	shapeGatewayNextHop
 	shapeGatewayRouting
 	shapeGatewayTunnel
@@ -447,10 +446,14 @@ func expandRoute(router uint64, route entry.Route) Rule {
 		priority++
 		loadNextHop = Move{FieldDestinationIP, RegisterNeighborIP}
 	}
+	actions := []Action{DecrementTTL{}, SetField{RegisterNetwork, uint64(route.Network)}, loadNextHop, Resubmit{TableNeighbors}}
+	if route.Network == 0 && route.NextHop == gatewayNextHop {
+		actions = newGatewayRouteActions(router)
+	}
 	return Rule{TableRoutes, priority,
 		appendPrefix([]Match{matchIPv4, matchExact(RegisterRouter, router)},
 			FieldDestinationIP, uint64(route.Destination.IP), route.Destination.Length),
-		[]Action{DecrementTTL{}, SetField{RegisterNetwork, uint64(route.Network)}, loadNextHop, Resubmit{TableNeighbors}}}
+		actions}
 }
 
 func expandMemberShape(scope, operands, value uint64) Rule {

@@ -134,3 +134,13 @@ func BenchmarkDiff(b *testing.B) {
 		})
 	}
 }
+
+// A deletion and an addition with one match would leave the switch's count of flows too low.
+func TestRouteThatMovesToTheGatewayKeepsItsKey(t *testing.T) {
+	destination, compiler := parsePrefix("203.0.113.0/24"), pipeline.New()
+	var batch vswitch.Batch
+	compiler.Diff(newRecords(entry.PartitionRouter, 6, entry.Route{Destination: destination, Network: 1, NextHop: parseIP("10.0.1.9")}),
+		newRecords(entry.PartitionRouter, 6, entry.GatewayRoute{Destination: destination, Network: 2, NextHop: parseIP("198.51.100.9")}), &batch)
+	require.Empty(t, batch.Deletes)
+	require.Len(t, batch.Puts, 2)
+}
