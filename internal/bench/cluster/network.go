@@ -2,11 +2,13 @@ package cluster
 
 import (
 	"context"
+	"net"
 	"strings"
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/bench/link"
 	"github.com/nalora-cloud/holdfast/internal/bench/underlay"
+	"github.com/nalora-cloud/holdfast/internal/consensus/transport"
 	"github.com/nalora-cloud/holdfast/internal/transport/sockets"
 )
 
@@ -36,6 +38,12 @@ func (c *Cluster) startProxies(ctx context.Context, sleep func(time.Duration)) e
 				return err
 			}
 			path := link.Path{Forward: c.GetLink(source, destination), Backward: c.GetLink(destination, source), QueueLength: peerQueueLength, Sleep: sleep}
+			if source.Host != nil {
+				// The proxy acknowledges what an underlay then drops. With TCP's default backoff, it would outlast a partition by seconds.
+				path.Connect = func(ctx context.Context, address string) (net.Conn, error) {
+					return transport.Connect(ctx, nil, address)
+				}
+			}
 			c.proxies.Go(func() { path.Serve(ctx, listener, destination.PeerAddress) })
 			source.Command = append(source.Command, "--peer-route", destination.Name+"="+address)
 		}

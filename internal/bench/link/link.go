@@ -89,6 +89,8 @@ type Path struct {
 	QueueLength int
 	// Sleep, if set, waits for a delay of up to maxSleepDelay. The runtime's timers would add up to 1 ms.
 	Sleep func(time.Duration)
+	// Connect, if set, replaces the default dialer of Serve.
+	Connect func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // maxSleepDelay bounds the time for which a relay ignores its context and a change of the delay.
@@ -172,9 +174,16 @@ func (p Path) Serve(ctx context.Context, listener net.Listener, targetAddress st
 			if p.Forward.WaitForDelivery(ctx, time.Time{}) != nil {
 				return
 			}
-			if target, err := sockets.GetDialer(ctx).DialContext(ctx, "tcp", targetAddress); err == nil {
+			if target, err := p.connectTarget(ctx, targetAddress); err == nil {
 				p.Relay(ctx, accepted, target)
 			}
 		})
 	}
+}
+
+func (p Path) connectTarget(ctx context.Context, address string) (net.Conn, error) {
+	if p.Connect != nil {
+		return p.Connect(ctx, address)
+	}
+	return sockets.GetDialer(ctx).DialContext(ctx, "tcp", address)
 }

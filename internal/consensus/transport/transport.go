@@ -211,14 +211,19 @@ func (t *Transport) performHandshake(tlsConnection *tls.Conn) (connection, error
 	return conn, nil
 }
 
-// dial connects to the controller called name, or to any controller if name is empty.
-func (t *Transport) dial(name, address string) (connection, error) {
+// Connect opens a TCP connection with the timeouts of one between peers.
+func Connect(ctx context.Context, adapter dial.DialerAdapter, address string) (net.Conn, error) {
 	dialer := net.Dialer{
 		Timeout:         dialTimeout,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3},
 		Control:         func(_, _ string, socket syscall.RawConn) error { return setUnacknowledgedTimeout(socket) },
 	}
-	raw, err := dial.Connect(t.ctx, t.DialerAdapter.Adapt(&dialer), address)
+	return dial.Connect(ctx, adapter.Adapt(&dialer), address)
+}
+
+// dial connects to the controller called name, or to any controller if name is empty.
+func (t *Transport) dial(name, address string) (connection, error) {
+	raw, err := Connect(t.ctx, t.DialerAdapter, address)
 	if err != nil {
 		return connection{}, err
 	}
