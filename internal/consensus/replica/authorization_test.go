@@ -100,6 +100,12 @@ func TestCheckpointThatContradictsTheCommittedLogIsRefused(t *testing.T) {
 	senderTerm = r.term
 	require.Error(t, check(leader, end.Index, end.Term+1, r.membership))
 	require.True(t, r.state.IsDiverged)
+
+	// A restart sets the directory aside only if the mark is durable.
+	require.False(t, r.durableState.IsDiverged)
+	require.NotContains(t, r.GetStatus().Detail, "restart")
+	s.runFor(time.Second)
+	require.Contains(t, r.GetStatus().Detail, "restart")
 }
 
 func TestDivergedVoterWithTheLongerLogAnswersNoRead(t *testing.T) {

@@ -91,7 +91,7 @@ func (r *diskRecovery) markDiverged(evidence string) {
 	}
 	r.state.IsDiverged = true
 	r.markDiskLost(evidence)
-	r.unprovenReason = evidence + ": " + divergedReason
+	r.runWhenDurable(func() { r.unprovenReason = evidence + ": " + divergedReason }) // An earlier restart would keep the directory.
 }
 
 // conflictsWithCommittedEntry reports whether the leader's log has another term at a committed index.
