@@ -52,6 +52,8 @@ UNTRANSLATED_SUBNET_ROWS = (
     )
     .where(reader.IS_INTERFACE, match_ip_version(ports.c.id), gateway_ports.c.network_id.in_(reader.IDS))
     .where(sa.or_(subnets.c.ip_version == constants.IP_VERSION_6, sa.not_(routers.c.enable_snat)))
+    # MariaDB would start with all gateways of the network, and test each cidr only after the joins.
+    .prefix_with("STRAIGHT_JOIN", dialect="mysql")
 )
 
 
