@@ -1,9 +1,13 @@
 """The command holdfast-neutron."""
 
 import gc
+import multiprocessing
+import os
 import sys
+import threading
 import time
 from collections.abc import Sequence
+from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from typing import Any
 
 from oslo_config import cfg
@@ -11,7 +15,7 @@ from oslo_db import exception as db_exception
 from oslo_db import options as db_options
 from sqlalchemy import exc as sqlalchemy_exceptions
 
-from holdfast_neutron import change_queue, comparison, config, lease, rejections, synchronizer, tables
+from holdfast_neutron import change_queue, comparison, config, kinds, lease, rejections, synchronizer, tables
 from holdfast_neutron.client import RejectedError, UnavailableError
 from holdfast_neutron.deployment import Deployment, open_deployment
 from holdfast_neutron.difference import Difference
@@ -22,6 +26,7 @@ MAX_CONFIRMED_DIFFERENCES = 20_000
 POLL_INTERVAL_SECONDS = 0.2
 # A call outlasts a failover. The workers repeat their whole task instead.
 RETRY_SECONDS = 30
+FAILURES = (cfg.Error, ValueError, UnavailableError, RejectedError, db_exception.DBError, sqlalchemy_exceptions.SQLAlchemyError)
 
 
 def print_differences(differences: Sequence[Difference], suffix: str) -> None:
@@ -30,8 +35,34 @@ def print_differences(differences: Sequence[Difference], suffix: str) -> None:
     print(f"{len(differences)} {'difference' if len(differences) == 1 else 'differences'} {suffix}")
 
 
+def compare_ports() -> list[Difference]:
+    """Runs in a child process, which ends with its parent."""
+
+    def exit_with_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(EXIT_FAILURE)
+
+    threading.Thread(target=exit_with_parent, daemon=True).start()
+    try:
+        return list(comparison.find_differences(open_deployment(RETRY_SECONDS), [kinds.PORT]))
+    except FAILURES as error:
+        # Not all of these can be unpickled.
+        raise UnavailableError(str(error)) from error
+
+
+def compare_all_kinds(deployment: Deployment) -> list[Difference]:
+    """The ports are about half of the work, most of which holds the interpreter's lock."""
+    # The child must not inherit a connection.
+    deployment.engine.dispose()
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
+        port_differences = executor.submit(compare_ports)
+        differences = list(comparison.find_differences(deployment, [kind for kind in kinds.KINDS if kind != kinds.PORT]))
+        return differences + port_differences.result()
+
+
 def list_differences(deployment: Deployment) -> list[Difference]:
-    differences = list(comparison.find_differences(deployment))
+    differences = compare_all_kinds(deployment)
     if len(differences) > MAX_CONFIRMED_DIFFERENCES:
         return differences
     return comparison.confirm_differences(deployment, [difference.key for difference in differences])
@@ -46,7 +77,7 @@ def run_diff(deployment: Deployment) -> int:
 
 def run_repair(deployment: Deployment) -> int:
     """Make Holdfast's resources equal to Neutron's. Exit with 1 if Holdfast rejects some."""
-    differences = list(comparison.find_differences(deployment))
+    differences = compare_all_kinds(deployment)
     print_differences(differences, "to repair")
     comparison.queue_repairs(deployment, differences)
     drain_queue(deployment)
@@ -109,13 +140,6 @@ def main() -> int:
     try:
         cfg.CONF(sys.argv[1:], project="neutron", prog="holdfast-neutron")
         return int(cfg.CONF.command.run_command(open_deployment(RETRY_SECONDS)))
-    except (
-        cfg.Error,
-        ValueError,
-        UnavailableError,
-        RejectedError,
-        db_exception.DBError,
-        sqlalchemy_exceptions.SQLAlchemyError,
-    ) as error:
+    except (*FAILURES, BrokenExecutor) as error:
         print(f"holdfast-neutron: {error}", file=sys.stderr)
         return EXIT_FAILURE

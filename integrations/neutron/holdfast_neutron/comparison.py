@@ -16,9 +16,9 @@ from holdfast_neutron.kinds import Key
 LOG = log.getLogger(__name__)
 
 
-def find_differences(deployment: Deployment) -> Iterator[Difference]:
+def find_differences(deployment: Deployment, compared_kinds: Collection[str] = tuple(kinds.KINDS)) -> Iterator[Difference]:
     """Yields each lasting difference, and possibly those of changes in progress."""
-    for kind in kinds.KINDS:
+    for kind in compared_kinds:
         for resources in iterate_pages(deployment, kind):
             yield from compare_page(deployment, kind, resources)
 
