@@ -137,6 +137,17 @@ Where the time of that last run went, without the command's start:
 
 The benchmark then measured 82, 100 and 88 s, and 51.5 s for the reads alone, with Tempest on the same cores. Two pages at once had not helped on 2 cores, and the largest part is still PyMySQL's decoding.
 
+### The whole duration of `diff`
+
+The benchmark subtracted those 51.5 s before it compared with the target of a minute. But they are the driver's own statements and decoding, and the operator waits for them. It now judges the command's whole duration. Both series had 2 cores of a machine with a load average of 100 to 200, and ran one after the other, not alternately, because each takes 10 minutes.
+
+| Variant | `diff`, seconds | `repair` of 10,000 | The reads alone, in one process |
+|---|---|---|---|
+| One process | 66.5, 70.1, 69.2 | 76.5 | 43.3 |
+| The ports in a second process | 54.0, 52.0, 49.7 | 54.0 | 47.1 |
+
+Threads had gained little, because decoding holds the interpreter's lock. The hourly comparison stays in one process: nobody waits for it, and Neutron's workers should not fork.
+
 ## Limits
 
 - Each queue is first in, first out. A request that changes 20,000 ports, such as disabling their network, delays the next VM's event by up to 20 s.

@@ -10,7 +10,7 @@
 
 Static routes neither claim a prefix nor admit a source: two tenants may both route the same remote prefix to their own VPN, and a default route would admit everything.
 
-Neutron lets projects choose equal prefixes, and routes whatever is behind a guest. `trusted_tenants` already means "may use any address here", so it lifts both checks.
+`trusted_tenants` already means "may use any address here", so a tenant's name there lifts both checks. At first `*` did too. That left the Neutron driver, whose networks all have `*`, without either check: [its entry](neutron-routed-prefixes.md) has the options.
 
 **Cost.** The first tenant to route a prefix keeps it, as with an IP of a shared network, so a tenant can occupy prefixes that were meant for others. The error names its router.
 
