@@ -16,4 +16,4 @@ The ignored answer can be right, if the announcement of a later claim was lost. 
 
 **Tests.** `TestAnswerThatCrossesAClaimDoesNotDisplaceTheLocalHolder` and `TestAnswerThatCrossesAnAnnouncementCountsOnlyIfItIsRepeated`.
 
-**Limit.** Two real claims that cross still leave two opinions, until the next announcement or probe.
+**Limit.** Two real claims that cross still leave two opinions, until the next announcement or probe. So does an answer that arrives after the 3 ticks, which are 2 to 3 s. The differential test therefore keeps its one repeated announcement; it was not run without it.

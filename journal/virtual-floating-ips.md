@@ -19,6 +19,6 @@ Octavia and keepalived put a floating IP on an unbound port that only reserves a
 
 **Tests.** `TestFloatingIPFollowsAVirtualIP`, on both datapaths, and `test_floating_ip_follows_a_virtual_ip` of the Neutron driver.
 
-**One announcement that had no effect.** The differential test moves each virtual IP three times within a few seconds. In one run on the kernel datapath, on a busy host, no hypervisor answered for the floating IP after the third move, for 2 minutes. 18 runs on the userspace datapath passed. A second reader, a model, found a race with that result: the former holder's agent answers a probe while the claim is on its way, and the new holder's agent takes that answer for a later claim. `TestAnswerThatCrossesAClaimDoesNotDisplaceTheLocalHolder` shows the second half.
+**One announcement that had no effect.** The differential test moves each virtual IP three times within a few seconds. In one run on the kernel datapath, on a busy host, no hypervisor answered for the floating IP after the third move, for 2 minutes. 18 runs on the userspace datapath passed. A second reader, a model, found a race with that result: the former holder's agent answers a probe while the claim is on its way, and the new holder's agent takes that answer for a later claim. That race is [fixed](crossed-claims.md).
 
 This is open. A probe of the displaced guest would repair it, but needs a bound, or two guests that both answer would alternate without end. The differential test's guests answer no probe, so it repeats the claim once in exactly that state. Repeating it in any state, as a first version did, would have hidden an agent that ignores first announcements.

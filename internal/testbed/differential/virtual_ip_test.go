@@ -97,7 +97,7 @@ func (s *site) claimVirtualIP(holder vif, mac string, floatingIP netip.Addr, has
 			}
 		}
 		// The former holder has received the claim, and the new one has dropped it. This guest answers no probe, which would repair
-		// that. Remove this with the bug of TestAnswerThatCrossesAClaimDoesNotDisplaceTheLocalHolder.
+		// that. The former holder's answer displaces the claim only if it arrives over 2 s late: see journal/crossed-claims.md.
 		if hasFormerHolder && answerCount == 0 && time.Since(claimedAt) > 5*time.Second {
 			hasFormerHolder, result = false, errors.Join(result, s.fabric.sendPacket(holder, claim))
 		}
