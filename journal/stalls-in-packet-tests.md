@@ -10,9 +10,11 @@
 |---|---|---|
 | All with a stream: gateway failover, controller and agent faults, upgrade, adoption, metadata | That buffer. The stream also counted a packet as lost 1 s after its end. | At most 64 packets follow the last one that has arrived, and then one in 100 ms. A packet is lost only if a later one has arrived. No loss is allowed, as before. |
 | `TestGatewayFailsOverWithoutControllers` | By reading: a holder that misses three ARP probes or six probes of its switch rightly loses its gateway, and the test requires that none moves. | The userspace datapath runs in a QEMU guest too, where all processes stall together and the clock is 7.7 times slower. |
-| `TestLiveMigration` | It allowed 20 lost packets, and lost up to 13. The guest's own bridge discarded them, from the move until the test's next statement. | The streams pause for that time. They then lost none in 15 runs. |
+| `TestLiveMigration` | It allowed 20 lost packets, and lost up to 13. The guest's own bridge discarded them, from the move until the test's next statement. | The streams pause for that time, so no packet is in flight while the test switches that bridge. They then lost none in 15 runs. |
 | All that run a command once | The cluster refused it during a stall of two controllers, or of one for a raise. | Only those two refusals are repeated. |
 | `TestBandwidthLimitsAndDisabledPorts`, `TestLimitsApplyToIPv6AndGateways` | By reading: the buffer holds about 90 of their packets, and they waited 500 ms for the rest. | A window, and the usual 30 s for the amount that must arrive. |
+| `TestHypervisorHolds2000Gateways` | It counted only the flows that the agent had written. If that agent was 100 ms late, its switch learned them, in another form: 1,288 of 2,001 after a pause. It also allowed 60 s for a hold-down that each stall restarts. | It counts both forms. The waits end with the test's 10 minutes. |
+| `TestLargeCacheWithIPv6` | By reading: an admitted packet had 500 ms. | It has 30 s. |
 | `TestConnectivity` | By reading: one ping had 500 ms. | It has 30 s, and the router's error ends the wait. |
 | All that count frames | By reading: frames that were still queued at the end did not count. | They count. |
 
@@ -22,6 +24,14 @@
 | Before, with stalls of up to 0.5 s | 6 of 20, each with lost packets, one in the subtest of the CI run |
 | With the window, and the same stalls | 0 of 20 |
 | In a guest, with stalls of the guest of up to 3 s | 0 of 2 |
+
+**What can still fail.** These showed only under far more stress than CI has had.
+
+| Stress | Failed | Cause |
+|---|---|---|
+| Stalls of up to 1.5 s, a third of the time, in the 14 tests with gateways | 8 of 84 before the election's fix, 0 of 28 after it | Besides that defect: a holder whose switch alone stalls for 500 ms loses its gateway, with the packets in flight. |
+| Stalls of up to 5 s, half of the time, in all tests without a guest | 4 of 236 | One such failover. After 3 s a guest's ARP fails, a trace lacks an agent's confirmation, and a raise has an unknown outcome. |
+| All processes of `TestHypervisorHolds2000Gateways` on one core, with 4 or 5 busy loops | 2 of 9 did not settle in 8 minutes | Each gateway had exactly one holder, but the first candidate took none back. In one run the loops were then ended, and it had all within 6 s, which suggests a hold-down that was restarted again and again. |
 
 **Not chosen.** A larger buffer needs the machine's `net.core.rmem_default`, which no network namespace can set. Pinning the processes to one core makes a withheld core stall them together, but not a wait for a lock of the kernel. A longer failure timeout would be a setting of the product that only tests use.
 

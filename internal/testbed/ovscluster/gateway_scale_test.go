@@ -1,6 +1,7 @@
 package ovscluster
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -24,6 +25,10 @@ func TestHypervisorHolds2000Gateways(t *testing.T) {
 	clustertest.RunInParallel(t)
 	const routerCount, heldCount, batchSize = 2000, 2001, 1000
 	s := newGatewaySite(t, 3)
+	// A candidate takes its gateways back only after 3 s without a stall, which a slow machine can delay for minutes. See journal/stalls-in-packet-tests.md.
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	s.ctx = ctx
 	guest := s.addMachine(t, 2, "red-1", "10.0.1.10", "red-open")
 	operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.Network{
 		Id: "large", Tenant: "operator", Cidrs: []string{"100.64.0.0/20"}, Dhcp: &holdfastv1.DHCP{Gateway: "100.64.0.1"},
@@ -64,7 +69,8 @@ func TestHypervisorHolds2000Gateways(t *testing.T) {
 		waitForHolder(t, 1, start)
 		ovstest.WaitUntil(t, "hv-2 knows all holders", func() bool {
 			flows := s.hosts[2].MustRun(t, "ovs-ofctl -O OpenFlow14 --no-stats dump-flows br-int table=42")
-			return strings.Count(flows, fmt.Sprintf("set_field:%#x->reg4", netip.MustParseAddr(getTunnelIP(1)).AsSlice())) == heldCount
+			// The action is set_field if the agent has written the flow, and load if the switch has learned it while the agent was slow.
+			return strings.Count(flows, fmt.Sprintf(":%#x->", netip.MustParseAddr(getTunnelIP(1)).AsSlice())) == heldCount
 		})
 		t.Logf("the guests' hypervisor follows all of them after %s", time.Since(start))
 	})

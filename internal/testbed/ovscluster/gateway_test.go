@@ -19,6 +19,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
+	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 var gatewayIP = netip.MustParseAddr("198.51.100.5")
@@ -79,7 +80,14 @@ func (s *gatewaySite) countHeld(t *testing.T, hostIndex int) int {
 
 func (s *gatewaySite) waitForHeldCount(t *testing.T, hostIndex, count int) {
 	t.Helper()
-	ovstest.WaitUntil(t, fmt.Sprintf("hv-%d holds %d gateways", hostIndex, count), func() bool { return s.countHeld(t, hostIndex) == count })
+	for {
+		start, actual := time.Now(), s.countHeld(t, hostIndex)
+		if actual == count {
+			return
+		}
+		// The dumps take at most a fifth of the thread that answers the peers' probes.
+		require.NoError(t, wait.Sleep(s.ctx, 4*time.Since(start)), "hv-%d holds %d gateways, expected %d", hostIndex, actual, count)
+	}
 }
 
 // requireSource checks the address from which a new connection of m reaches the outside.

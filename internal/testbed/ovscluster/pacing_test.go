@@ -260,7 +260,8 @@ func TestLargeCacheWithIPv6(t *testing.T) {
 		sender.keepSending(t, receiver)
 		before := s.readCounter(t, "dpif_flow_put")
 		for _, change := range []*holdfastv1.Operation{intenttest.Put(rule), intenttest.Delete(intent.KindSecurityRule, rule.Id), withChange(far.port, "hv-1", "open6", "client")} {
-			require.Equal(t, change.GetDelete() != nil, sender.canReach(t, receiver, silenceDuration))
+			isAdmitted := change.GetDelete() != nil
+			require.Equal(t, isAdmitted, sender.canReach(t, receiver, map[bool]time.Duration{true: deliveryTimeout, false: silenceDuration}[isAdmitted]))
 			s.apply(t, change)
 			s.waitForRevalidation(t)
 		}
