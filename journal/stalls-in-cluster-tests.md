@@ -1,0 +1,32 @@
+# Intermittent failures of the tests with real controllers
+
+**Problem.** CI failed `TestResumedLeaderDoesNotUndoALaterMaintenanceCall` and `TestTwoOldDisksRefuseUntilTheIntactCopyReturns`, which had passed elsewhere. Its host stalls processes and has a slow disk.
+
+**Method.** Prebuilt test binaries ran one test per process, 8 to 15 at once on six cores, and the tests of deadlines three at once.
+
+| Injection | How |
+|---|---|
+| Stalls | One process, all processes, or a fifth of the threads of a test stopped for 30 ms to 1.5 s, on average every 0.4 to 3 s. For the tests of deadlines the longest was 0.4 or 0.7 s. `PTRACE_INTERRUPT` did this, because SIGCONT would also resume a controller that the test has paused. |
+| Slow disk | A `go build -overlay` of package `syscall` added 2 to 15 ms to each `fsync` and `fdatasync`, and 50 to 700 ms to one in 64. |
+
+## Causes
+
+| Test | Failed | Cause | Change |
+|---|---|---|---|
+| `TestResumedLeaderDoesNotUndoALaterMaintenanceCall` | 3 of 158 | Product: [a call took its fence after a pause](fence-read-across-a-pause.md). | Fixed. 202 runs then passed. |
+| `TestTwoOldDisksRefuseUntilTheIntactCopyReturns` | 1 of 128 | Test: the power cut came before the heartbeat with the first receipt for the lost write. The controllers refused correctly, with the warning for a cluster without that evidence. CI's output was lost, so that its failure was this one is an inference. | It waits for the receipt. So does `TestFormerSingleVoterCatchesUpAfterARestore`, which assumed one too. |
+| `TestUnreadableDirectoryIsKeptAfterAQuickRestart` | 2 of 4 with the race detector | Product: [a stalled leader passed for a quorum](read-error-after-a-quick-restart.md). | Fixed |
+| `TestVoterOfALostHistoryWithAReusedTermWithdraws` | Once, on the slow disk | Product: the status advised a restart before the mark of divergence was synced. That restart kept the directory, and the controller diverged again. Two more tests follow the same advice. | The advice waits for the sync. |
+| `TestScenarios/chaos` | Once | Testbed: a peer's proxy acknowledges what the underlay then drops, so TCP's default backoff replaced the controller's timeout of 2 s. A partition of 4.4 s stopped commits for 6.8, 6.9 and 8.0 s. | The proxies dial as peers do: 4.8 and 5.3 s. |
+| `TestConcurrentListingsAreWholeOrRefused` | Twice | Test: a stall of over 1 s moved the agent, which rightly ended the listings in progress. | A round with another term or epoch at its end is repeated. Every returned table is still compared. |
+| `TestTableOf60000PortsIsListedWithinOneSession` | Once | Test: it exceeded the fixture's 60 s, which only guards against a hang. | It has 3 minutes. |
+| Any test that pauses a process | Never | By reading: the kernel gives SIGSTOP to one thread, and the others run on while that one waits for a CPU or a disk. | `Process.Pause` waits for the stop. |
+
+## Failures that led to no change
+
+| Test | Conditions |
+|---|---|
+| `TestCallsDoNotWaitForAStuckController` | Injected stalls took 1.8 s of one call's limit of 2.5 s. |
+| The audit's `TestPromises` | Its own process did not run for 33 of 120 s, beside five benchmark clusters and seven other tests on six cores. |
+
+A host that leaves so little still fails these tests.
