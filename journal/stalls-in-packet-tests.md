@@ -14,6 +14,7 @@
 | All that run a command once | The cluster refused it during a stall of two controllers, or of one for a raise. | Only those two refusals are repeated. |
 | `TestBandwidthLimitsAndDisabledPorts`, `TestLimitsApplyToIPv6AndGateways` | By reading: the buffer holds about 90 of their packets, and they waited 500 ms for the rest. | A window, and the usual 30 s for the amount that must arrive. |
 | `TestHypervisorHolds2000Gateways` | It counted only the flows that the agent had written. If that agent was 100 ms late, its switch learned them, in another form: 1,288 of 2,001 after a pause. It also allowed 60 s for a hold-down that each stall restarts. | It counts both forms. The waits end with the test's 10 minutes. |
+| `TestLargeCache` | It hung in 1 of 8 runs. Its new port modifies one megaflow, so the agent [empties the cache](megaflow-bug.md) up to a second later. If the test had paused the revalidators by then, `ovs-vswitchd` waited for them forever. | Before a pause it waits until the counter is published, and the agent has polled it twice. |
 | `TestLargeCacheWithIPv6` | By reading: an admitted packet had 500 ms. | It has 30 s. |
 | `TestConnectivity` | By reading: one ping had 500 ms. | It has 30 s, and the router's error ends the wait. |
 | All that count frames | By reading: frames that were still queued at the end did not count. | They count. |

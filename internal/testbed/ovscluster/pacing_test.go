@@ -24,6 +24,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/protocol"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/megaflow"
 )
 
 // fillerMegaflowCount makes the agent of hv-0 write a batch at most every 80 ms.
@@ -66,8 +67,32 @@ func (s *site) fillCache(t *testing.T) {
 
 // readCounter returns a coverage counter of hv-0.
 func (s *site) readCounter(t *testing.T, name string) int {
-	time.Sleep(1100 * time.Millisecond) // A thread publishes its counters once a second.
+	time.Sleep(1100 * time.Millisecond) // A thread publishes its counters when it first polls after a second.
+	s.waitForRevalidation(t)
 	return s.sumNumbers(t, "ovs-appctl coverage/read-counter "+name, `(\d+)`)
+}
+
+// waitForCacheFlush returns the modifications of megaflows on hv-0, once its agent has emptied a defective cache after the last one.
+// It must precede revalidator/pause on the userspace datapath, because that flush deadlocks ovs-vswitchd while the revalidators are paused.
+func (s *site) waitForCacheFlush(t *testing.T) (modificationCount int) {
+	host := s.hosts[0]
+	modificationCount = s.readCounter(t, "dpif_flow_put")
+	isDefective, err := megaflow.NewGuard(host.Directory, ovstest.Bridge).IsDatapathDefective()
+	require.NoError(t, err)
+	if !isDefective {
+		return modificationCount
+	}
+	countPolls := func() int {
+		log, err := os.ReadFile(filepath.Join(host.Directory, "ovs-vswitchd.log"))
+		require.NoError(t, err)
+		return bytes.Count(log, []byte("received request coverage/read-counter"))
+	}
+	host.MustRun(t, "ovs-appctl vlog/set unixctl:file:dbg")
+	// The flush follows the first poll, and precedes the second.
+	expectedCount := countPolls() + 2
+	ovstest.WaitUntil(t, "the agent has polled the counter twice", func() bool { return countPolls() >= expectedCount })
+	host.MustRun(t, "ovs-appctl vlog/set unixctl:file:info")
+	return modificationCount
 }
 
 func (s *site) waitForRevalidation(t *testing.T) {
@@ -161,10 +186,10 @@ func (s *pacedSite) requireOnlyPacketArrives(t *testing.T, held heldChange) {
 
 // requireStreamFollows checks that a stream which admit lets pass follows each change without any revalidation. It ends with revoke.
 func (s *pacedSite) requireStreamFollows(t *testing.T, source, destination *machine, revoke, admit *holdfastv1.Operation) {
-	// After a modification the agent empties a defective cache, which would hide a stale megaflow, and blocks while the revalidators are paused.
+	// After a modification the agent empties a defective cache, which would hide a stale megaflow.
 	if !qemutest.IsGuest() {
-		before := s.readCounter(t, "dpif_flow_put")
-		time.Sleep(silenceDuration)
+		s.waitForRevalidation(t)
+		before := s.waitForCacheFlush(t)
 		defer func() { require.Equal(t, before, s.readCounter(t, "dpif_flow_put")) }()
 	}
 	sender, receiver := source.openEndpoint(t, source.ip, 6000), destination.openEndpoint(t, destination.ip, 6000)
@@ -207,6 +232,9 @@ func (s *pacedSite) requireStreamReachesNewPort(t *testing.T, source *machine) {
 		require.Less(t, udpPort, uint16(7010), "only %d packets have arrived", count)
 		write(intenttest.Delete(intent.KindPort, arriving.port.Id))
 		s.waitForRevalidation(t)
+		if !qemutest.IsGuest() {
+			s.waitForCacheFlush(t)
+		}
 		sender, receiver := source.openEndpoint(t, source.ip, udpPort), arriving.openEndpoint(t, arriving.ip, udpPort)
 		send := func(packetCount int) {
 			for range packetCount {
