@@ -12,9 +12,11 @@
 | `TestGatewayFailsOverWithoutControllers` | By reading: a holder that misses three ARP probes or six probes of its switch rightly loses its gateway, and the test requires that none moves. | The userspace datapath runs in a QEMU guest too, where all processes stall together and the clock is 7.7 times slower. |
 | `TestLiveMigration` | It allowed 20 lost packets, and lost up to 13. The guest's own bridge discarded them, from the move until the test's next statement. | The streams pause for that time, so no packet is in flight while the test switches that bridge. They then lost none in 15 runs. |
 | All that run a command once | The cluster refused it during a stall of two controllers, or of one for a raise. | Only those two refusals are repeated. |
+| All that run `trace` once, or read a master's metric once | An agent changes its master after a stall of 200 ms, and returns 7 s later. Meanwhile a trace rightly answers that no agent confirms the version: 5% of the traces did, with a stall every 2 s. `verify`, `wait` and `get` never failed. | That answer is repeated for up to 30 s, and the metric is polled. |
 | `TestBandwidthLimitsAndDisabledPorts`, `TestLimitsApplyToIPv6AndGateways` | By reading: the buffer holds about 90 of their packets, and they waited 500 ms for the rest. | A window, and the usual 30 s for the amount that must arrive. |
-| `TestHypervisorHolds2000Gateways` | It counted only the flows that the agent had written. If that agent was 100 ms late, its switch learned them, in another form: 1,288 of 2,001 after a pause. It also allowed 60 s for a hold-down that each stall restarts. | It counts both forms. The waits end with the test's 10 minutes. |
-| `TestLargeCache` | It hung in 1 of 8 runs. Its new port modifies one megaflow, so the agent [empties the cache](megaflow-bug.md) up to a second later. If the test had paused the revalidators by then, `ovs-vswitchd` waited for them forever. | Before a pause it waits until the counter is published, and the agent has polled it twice. |
+| `TestHypervisorHolds2000Gateways` | It counted only the flows that the agent had written. If that agent was 100 ms late, its switch learned them, in another form: 1,288 of 2,001 after a pause. It also allowed 60 s for a hold-down that each stall restarts. | It counts both forms. The waits end with the test's timeout. |
+| `TestLargeCache` | It hung in 1 of 9 runs. Its new port modifies one megaflow, so the agent [empties the cache](megaflow-bug.md) up to a second later. If the test had paused the revalidators by then, `ovs-vswitchd` waited for them forever. | Before a pause it waits until the counter is published, and the agent has polled it twice. |
+| `TestLargeCache`, and the test with a virtual machine | On starved cores they needed more than the 4 minutes that every test had. | That timeout is no promise, and is 15 minutes. |
 | `TestLargeCacheWithIPv6` | By reading: an admitted packet had 500 ms. | It has 30 s. |
 | `TestConnectivity` | By reading: one ping had 500 ms. | It has 30 s, and the router's error ends the wait. |
 | All that count frames | By reading: frames that were still queued at the end did not count. | They count. |
@@ -31,7 +33,7 @@
 | Stress | Failed | Cause |
 |---|---|---|
 | Stalls of up to 1.5 s, a third of the time, in the 14 tests with gateways | 8 of 84 before the election's fix, 0 of 28 after it | Besides that defect: a holder whose switch alone stalls for 500 ms loses its gateway, with the packets in flight. |
-| Stalls of up to 5 s, half of the time, in all tests without a guest | 4 of 236 | One such failover. After 3 s a guest's ARP fails, a trace lacks an agent's confirmation, and a raise has an unknown outcome. |
+| Stalls of up to 5 s, half of the time, in all tests without a guest | 4 of 236 | One such failover. One trace, as above. After 3 s a guest's ARP fails, and a raise has an unknown outcome. |
 | All processes of `TestHypervisorHolds2000Gateways` on one core, with 4 or 5 busy loops | 2 of 9 did not settle in 8 minutes | Each gateway had exactly one holder, but the first candidate took none back. In one run the loops were then ended, and it had all within 6 s, which suggests a hold-down that was restarted again and again. |
 
 **Not chosen.** A larger buffer needs the machine's `net.core.rmem_default`, which no network namespace can set. Pinning the processes to one core makes a withheld core stall them together, but not a wait for a lock of the kernel. A longer failure timeout would be a setting of the product that only tests use.

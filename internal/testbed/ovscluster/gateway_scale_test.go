@@ -1,7 +1,6 @@
 package ovscluster
 
 import (
-	"context"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -25,10 +24,6 @@ func TestHypervisorHolds2000Gateways(t *testing.T) {
 	clustertest.RunInParallel(t)
 	const routerCount, heldCount, batchSize = 2000, 2001, 1000
 	s := newGatewaySite(t, 3)
-	// A candidate takes its gateways back only after 3 s without a stall, which a slow machine can delay for minutes. See journal/stalls-in-packet-tests.md.
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
-	defer cancel()
-	s.ctx = ctx
 	guest := s.addMachine(t, 2, "red-1", "10.0.1.10", "red-open")
 	operations := []*holdfastv1.Operation{intenttest.Put(&holdfastv1.Network{
 		Id: "large", Tenant: "operator", Cidrs: []string{"100.64.0.0/20"}, Dhcp: &holdfastv1.DHCP{Gateway: "100.64.0.1"},

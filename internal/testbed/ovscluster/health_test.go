@@ -23,12 +23,17 @@ import (
 const exitCheckFailed = 7
 
 func (s *site) checkCommand(t require.TestingT, expectedCode int, expectedText, commandLine string) {
+	// A trace has this result while an agent changes its master, which it does after any stall of a controller.
+	const unconfirmed = "no agent confirms"
 	output, exitCode := s.RunClient(s.ctx, s.Binary, strings.Fields(commandLine)...)
+	for start := time.Now(); strings.Contains(output, unconfirmed) && (exitCode != expectedCode || !strings.Contains(output, expectedText)) && time.Since(start) < deliveryTimeout; {
+		output, exitCode = s.RunClient(s.ctx, s.Binary, strings.Fields(commandLine)...)
+	}
 	require.Contains(t, output, expectedText)
 	require.Equal(t, expectedCode, exitCode, "%s", output)
 }
 
-// requireCommand checks the exit code and the output of the first run of holdfast that the cluster does not refuse.
+// requireCommand checks the exit code and the output of the first run of holdfast that a stalled controller does not disturb.
 func (s *site) requireCommand(t *testing.T, expectedCode int, expectedText, format string, arguments ...any) {
 	t.Helper()
 	s.checkCommand(t, expectedCode, expectedText, fmt.Sprintf(format, arguments...))
@@ -72,7 +77,7 @@ func TestCommandsReportWhatCannotForward(t *testing.T) {
 		s.requireCommand(t, 0, "degraded (1): hv-0", "status")
 		s.requireCommand(t, 0, problem, "status --agents")
 		require.Equal(t, []string{problem}, s.getSwitch(t, 0).Problems)
-		require.Contains(t, s.readMetrics(t), "\nholdfast_degraded_agents 1\n")
+		s.waitForMetric(t, "holdfast_degraded_agents 1")
 		writeHypervisor(getTunnelIP(0))
 		s.requireCommand(t, 0, "live on", "apply --wait -f %s", file)
 		waitUntilHealthy(t)

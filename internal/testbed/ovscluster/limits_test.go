@@ -49,6 +49,12 @@ func (s *site) readMetrics(t *testing.T) string {
 	return string(metrics)
 }
 
+// waitForMetric allows for a change of the master, which has the line only after the agent's next report.
+func (s *site) waitForMetric(t *testing.T, line string) {
+	t.Helper()
+	ovstest.WaitUntil(t, "the master of hv-0 exports "+line, func() bool { return strings.Contains(s.readMetrics(t), "\n"+line+"\n") })
+}
+
 // setTableCapacity resizes the conntrack table of hv-0.
 func (s *site) setTableCapacity(t *testing.T, capacity int) {
 	if qemutest.IsGuest() { // The setting is the guest's.
@@ -124,7 +130,7 @@ func testConnectionLimits(t *testing.T) {
 		}
 		opener.requireNoConnection(t, openerPeer, 80)
 		s.waitForCommand(t, exitCheckFailed, limitMessage+": external_ids:holdfast-connection-limit is 5", "%s", trace)
-		require.Contains(t, s.readMetrics(t), "\nholdfast_connection_limited_ports 1\n")
+		s.waitForMetric(t, "holdfast_connection_limited_ports 1")
 		host.MustRun(t, "ovs-vsctl remove Interface %s external_ids holdfast-connection-limit", opener.device)
 		opener.requireConnection(t, openerPeer, 80)
 	})

@@ -58,7 +58,7 @@ func newSiteWithHosts(t *testing.T, options cluster.Options, hostCount int) *sit
 	for range hostCount {
 		namespaces = append(namespaces, ovstest.NewNamespace(t))
 	}
-	timeout := 4 * time.Minute
+	timeout := 15 * time.Minute // It only ends a hang. On a slow machine some tests take 5 minutes.
 	if *isFullSize {
 		timeout = 30 * time.Minute
 	}
