@@ -203,3 +203,5 @@ Do the changes to the limiter, the backups and the agents end the collapse after
 A second slice asks what the three later changes gain, and whether a load limit of 52,000 packets a second is better than 40,000. Half of the masters have each.
 
 One machine of 32 cores then repeats the site loss at 13,000 packets/s, with the agents' logs: why did one run with the new limiter take 132 s to rebalance?
+
+The full sizes of `region` and `nalora-10x` then run once each: what remains of the gap to the targets, and where does the time go?
