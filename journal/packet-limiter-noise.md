@@ -41,3 +41,6 @@ On the model's starved host, the share of the load that is sent rose from 53% to
 - Stalls of up to 30 ms leave 92% of the load, against all of it. Those of up to 8 and 12 ms leave all, against 89 and 95%.
 - `TestSiteLossOnSimulatedPacketLimitedLinksDelaysNoChange` has a greatest age of 2.8 to 4.0 s in 21 runs, against 3.2 to 4.4 in 9.
 
+## Question for separate machines
+
+The full runs had other hosts than the earlier ones. What do the changes gain when both builds alternate on the same machines?
