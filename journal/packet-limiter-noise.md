@@ -31,7 +31,7 @@ The replay gives the recorded round trips to the limiter, with a demand of 40,00
 | Return to the rate that the link has carried, by steps that add at most 10 ms of queue | Chosen: 300 ms from the floor. A step too far halves the rate and the target. |
 | Ignore all losses for 400 ms after a halving, since reports arrive with each session's next delta | When a link with a short queue fell to a tenth, 66% of the packets of the next 2 s were dropped, against 22%. |
 | Date each loss, and ignore those from before a halving or a drained queue | Chosen: 29%. In a trace of the zone's return, such late reports had ended the recovery for 800 ms. |
-| Agents back off their requests for a backup | Chosen: about 40 probes a minute and agent, not 240. On separate machines a master's answers fell from 6,500 a second to 1,500. |
+| Agents back off their requests for a backup | Chosen: under 55 probes a minute and agent, not 240. On separate machines a master's answers fell from 6,500 a second to 1,500. |
 
 On the model's starved host, the share of the load that is sent rose from 53% to over 99%.
 
@@ -41,6 +41,24 @@ On the model's starved host, the share of the load that is sent rose from 53% to
 - Stalls of up to 30 ms leave 92% of the load, against all of it. Those of up to 8 and 12 ms leave all, against 89 and 95%.
 - `TestSiteLossOnSimulatedPacketLimitedLinksDelaysNoChange` has a greatest age of 2.8 to 4.0 s in 21 runs, against 3.2 to 4.4 in 9.
 
-## Question for separate machines
+## Both builds on the same machines
 
-The full runs had other hosts than the earlier ones. What do the changes gain when both builds alternate on the same machines?
+The full runs had other hosts than the earlier ones, so `764c2ca3` and `e8763360` alternated on one set of machines: six masters, 6,000 agents and 1,500 changes/s. Times are in ms.
+
+| | Before | After |
+|---|---|---|
+| p99 at the median fleet | 42, 37, 40 | 36, 54, 31 |
+| p99 overall | 103, 67, 52 | 66, 64, 113 |
+| Most stolen cores of a master | 1.7, 3.2, 2.6 | 1.1, 2.0, 1.9 |
+| Greatest slowdown | 1, 9.1, 6.1 | 1, 1, 1.5 |
+| False failovers | 0, 0, 0 | 0, 0, 1,004 |
+
+**They show no gain in latency.** These hosts were too quiet for the limiter to matter much, and the steal differed between the builds. The 1,004 are the agents of one master with a verdict of `slow_link` for 60 ms: among six masters, the agents stay for only 40. The [two full runs at ten times Nalora](ten-times-nalora.md#the-third-full-run) had about equal steal, and show the limiter's part.
+
+## The site loss at 13,000 packets/s
+
+Its fault p99 had risen from 959 to 2,499, and I expected the limiter to be the cause. It is not: two runs before these changes had 2,890 and 2,671, and three after them 2,791, 2,600 and 2,658.
+
+In the last of those, 1,607 agents moved within a second of the cut, and 5 only 2 s later, to a voter. Every wide change waited for those. In the run before, those left on `silent`, so no verdict had reached them. I infer that their only standby was in the lost site, because an agent of a congested master dials no second one. That was not changed.
+
+The last agent returned after 37 and 32 s before, and after 133, 47 and 51 s now. In the three runs with samples, 97% were back within about 20 s, and single agents followed while the returned masters' links were full. Whether the longer tail is chance was not settled.

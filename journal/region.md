@@ -4,7 +4,7 @@
 
 Do 160 controller vCPUs serve 20,000 agents with tenants of 50,000 ports, through the loss of a zone, and where does the time go? One machine cannot answer that: the switches' tables take about 800 GB.
 
-**They keep up, and miss the targets.** The first full run collapsed in its first seconds. The [last](#where-the-time-goes) has no backlog and exact tables, but a p99 of 2.4 s after the loss, and late changes. See [what stands in the way](#what-stands-in-the-way).
+**They keep up, and miss the targets.** The first full run collapsed in its first seconds. [Run 8](#where-the-time-goes) has no backlog and exact tables, but a p99 of 2.4 s after the loss, and late changes. The [later changes](#the-zones-loss-and-return) ended those in a slice on quiet hosts, and the last full run, on starved hosts, was worse than run 8. See [what stands in the way now](#what-stands-in-the-way-now).
 
 ## The workload
 
@@ -145,7 +145,7 @@ The load limit is a constant, which I first wanted to avoid. The alternative was
 
 ## Where the time goes
 
-Run 8, with 15 masters. [performance.md](../docs/performance.md#a-region) has its figures beside the targets. Times are in ms.
+Run 8, with 15 masters. Times are in ms.
 
 | Period | Small tenants at the median fleet, p50 / p99 | A session's time between deltas | Limit |
 |---|---|---|---|
@@ -192,16 +192,59 @@ The return's limit is about 3 s: 750 MB from 10 masters at 200 Mbit/s.
 
 No run went beyond the target, because none met it.
 
-## Question for a small cluster
+## The zone's loss and return
 
-What do the round trips look like while the packet limiter slows down without a drop? One machine has no steal time, and the samples of the earlier runs are 500 ms apart. Eight masters record every acknowledgement and every adjustment.
+The first cause above has [its own entry](packet-limiter-noise.md). The samples and logs of run 8 showed the following. Two slices of six masters then asked whether the fixes end the collapse after the loss, and whether the returned switches are late because 370 simulated agents share 8 vCPUs. A row's gain is in the figure that only it affects; the latencies do not separate the rows.
 
-## Question for a slice
+| Evidence | Change | Its own gain |
+|---|---|---|
+| For 2 s after the loss, each backup sent 10,000 deltas a second, long after the live agents had moved. | First a budget of 400 ms. One pass over the bindings takes about as long as the agents' stay, so now there is no backup and no stay after several masters fall silent. | 20,000 deltas per master in run 8, 2,500 with the budget, and none by design now |
+| In slice 1, probes and handshakes took half of the load limit for 1.5 s, at a round trip of 3 ms. The deltas' bytes fall only by a third from 14,000 deltas a second to 4,000. | Charged packets take a quarter of that limit. | With the row above, 12,000 deltas a second after the loss, not 4,000 |
+| Returned agents stayed up to 11 s with a controller that was 35 s behind. Saturated masters admit five transfers a second. | An agent leaves such a last resort without a transfer. | In the agents' model, all 20 seeds are served within 3 s, and none was before. In slice 1, about 900 left that way. |
+| Each verdict of `slow_link` under load ended within 100 ms, and had moved all agents of a master. | Agents stay with a slow master that delivers, for up to 600 ms. | In the last full run, 11 such verdicts on masters moved about 1,400 agents in all. |
+| The returned fleets used 7.5 of 8 cores for 7 s. | The benchmark gives the lost zone's fleets twice the machines. This is no gain of the product. | They are still saturated, for 3 s. |
+| At second 25 all fleets stalled for 1 to 5 s. The largest tenant then has 1.2 times its first size, at which a reserved hash table grows. | The simulated switches' large tables vary in size. The agents' own tables do not, because real hypervisors share no machine. | None shown: the last full run still has that stall. |
 
-Do the changes to the limiter, the backups and the agents end the collapse after the zone's loss? And are the returned switches late because 370 simulated agents share 8 vCPUs? Six masters serve two fifths of the agents, and the lost zone's fleets get twice the machines.
+**A load limit of 52,000 packets a second** on half of the masters of slice 2 gave 40% more deltas at 6,000 changes/s. It gave none in the burst or on starved hosts, and more overflows, so the limit stays at 40,000.
 
-A second slice asks what the three later changes gain, and whether a load limit of 52,000 packets a second is better than 40,000. Half of the masters have each.
+Not built: a longer wait before a returned agent takes a voter or a stale controller as its last resort. It would spare the voters about 250 snapshots, and delay the case in which only voters can serve.
 
-One machine of 32 cores then repeats the site loss at 13,000 packets/s, with the agents' logs: why did one run with the new limiter take 132 s to rebalance?
+## Where the time goes now
 
-The full sizes of `region` and `nalora-10x` then run once each: what remains of the gap to the targets, and where does the time go?
+[performance.md](../docs/performance.md#a-region) has the three runs beside the targets. Times are in ms.
+
+| Small tenants at the median fleet, p50 / p99 | Run 8 | Slice 1 | Slice 2 | Full, `899afeb9` |
+|---|---|---|---|---|
+| Cores stolen from a master, on average | 0.4 | 0.2 | 1.1 | 1.4 |
+| Quiet | 51 / 573 | 46 / 85 | 49 / 518 | 77 / 2,368 |
+| Burst | 248 / 1,210 | 171 / 525 | 182 / 1,002 | 186 / 1,326 |
+| Launch | 50 / 1,139 | 39 / 1,125 | 39 / 578 | 109 / 2,093 |
+| Evacuation | 231 / 1,839 | 96 / 951 | 112 / 1,976 | 521 / 4,073 |
+| All tenants overall, in the 5 s after the loss | 723 / 3,378 | 200 / 2,100 | 159 / 1,194 | 3,516 / 7,483 |
+| The steady floor at the median fleet | 5 / 13 | 4 / 11 | 5 / 21 | 11 / 111 |
+
+The limit is that floor plus a session's time between deltas: about 50 in the quiet period, and 100 in the evacuation. The quiet period of slice 1 is within twice that, and nothing else is.
+
+| Phase, to a change's last switch | Slice 1: p50; p99; slowest 1% | Full: p50; p99; slowest 1% | Activity |
+|---|---|---|---|
+| From the schedule to the commit, summed | p50 4; slowest 6 | p50 6; slowest 8 | Sending, disk |
+| `notify` | 7; 23; 8 | 9; 72; 13 | Sending |
+| `apply_queue` | 0.1; 293; 49 | 0; 418; 0 | Waiting |
+| `execute` and `publish`, summed | p50 4; slowest 16 | p50 3; slowest 2 | Computing |
+| `hold` | 57; 387; 294 | 701; 3,294; 3,423 | Waiting for the packet budget, or for a move |
+| `receive` | 4; 259; 173 | 7; 302; 5 | Sending |
+| `write` | 1; 225; 189 | 2; 98; 3 | Computing |
+| The fastest 90%: computing; disk; sending; waiting | 24; 1; 32; 110 | 30; 1; 39; 842 | |
+| A wide change reaches half; 90%; all switches, p50 | 45; 72; 254 | 53; 157; 3,200 | |
+
+The slice's trace has 10,734 changes. That of the full run has only 343, from its first seconds, in which a master with 3.7 stolen cores shed 1,190 agents.
+
+## What stands in the way now
+
+1. **Starved controllers.** In the full run, hosts took 3 to 6 of the 8 cores from one master after another. Such a master's tunnel overflows or its round trips pass 30 ms, its backlog reaches 3 to 6 s, and it sheds all agents. Four of the 15 were nearly empty when the zone was lost, so survivors had up to 3,100 agents. One of those, with a single stolen core, dropped 20,000 packets a second for 1.5 s. **The builds did not alternate at this size, so that the changes do no harm on such hosts is not shown.**
+2. **Starved voters at the return.** After the leader's crash, the majority needed a returned voter, and three of the four running had 3 to 5 stolen cores. Commits stopped for up to 2 s at a time during 12 s, and 3,400 agents gave up a snapshot that made no progress.
+3. **The bytes.** On quiet hosts a session gets a delta every 100 ms in the evacuation, so its p99 stays above 150 even without a fault.
+4. **The fleets.** Hundreds of simulated agents share a machine. The slowest 1% of slice 1 spent as long in them as in the master.
+5. **The lock, and a view in transfer,** are unchanged.
+
+None of these has a test in virtual time: its model of a CPU has no tunnel that shares the cores, and no simulated fleet's memory.

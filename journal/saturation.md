@@ -96,7 +96,7 @@ Single runs on one 32-core machine, in ms. Steal is in cores. The first five row
 - **The quiet pair does not rank backups,** because its steal differs sixfold. It does not show that they cost nothing.
 - **The zone's switches were current 618 after its return,** with no late change. That second is the only disturbance: each later one has a p99 of at most 25, through the leader's crash and all returns. The earlier 173 late changes were on five loaded cores, so the two runs do not compare.
 - **The packet-limited run had three late changes, from two of my rules.** An agent waited 10 s instead of 3 for a silent master that had been saturated, and three agents missed the verdict. And no agent dialed while most masters were saturated, so the site got none back for the remaining 64 s. A silence now counts as a backlog only if a standby answers without a verdict, and an agent always dials a controller that it prefers. Both have tests in the agents' model. I inferred the causes from the figures and the code, not from the agents' logs.
-- **With those fixed, at `c49ceebe`,** and 1.5 stolen cores: no late change, a steady p99 of 1,035, a fault p99 of 2,499 and a worst change of 3,266. Four agents left a voter without weight, which counts as false, and the masters were balanced again after 36 s. The fault p99 is worse than the 959 of the [earlier run](packet-budget.md#at-full-size). I do not know why.
+- **With those fixed, at `c49ceebe`,** and 1.5 stolen cores: no late change, a steady p99 of 1,035, a fault p99 of 2,499 and a worst change of 3,266. Four agents left a voter without weight, which counts as false, and the masters were balanced again after 36 s. The fault p99 is worse than the 959 of the [earlier run](packet-budget.md#at-full-size). [The agents' logs](packet-limiter-noise.md#the-site-loss-at-13000-packetss) later showed a few agents that had missed the verdict.
 
 ## Sixteen machines
 

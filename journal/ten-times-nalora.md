@@ -98,3 +98,36 @@ In both, all of the slowest 1% came from one master.
 2. **The packet limiter follows the host's delay.** The tunnel runs on the same starved vCPUs, so the rate falls by 10 to 150 times with few or no drops, and a slowed controller is no backup.
 3. **Collections.** In the first slice each lifted the median change from 55 to 195 ms for half a second, every 8 s, on all masters at once. That alone exceeds the target. The intent's pages are about two thirds of the objects to mark; a tree without pointers would remove them.
 4. **The leader's API** has little headroom at 20,000 calls a second, and its decoders wait for the executing goroutine's lock.
+
+## The third full run
+
+The question was what the [limiter's changes](packet-limiter-noise.md) leave of the gap. `e8763360` had about the steal of the second run, and this time the cut hit the leader. It had no violation, and still missed every target of latency; [the manual](../docs/performance.md#scaling) has the table.
+
+| | Second run | Third run |
+|---|---|---|
+| Cores stolen from a master, on average; from the median fleet | 1.1; 0.9 | 1.2; 1.1 |
+| The floor at the median fleet, which is the limit | 10 / 61 | 10 / 143 |
+| The median fleet; overall | 247 / 2,656; 800 / 4,133 | 195 / 2,129; 634 / 2,894 |
+| Worst change; late switches | 7,455; 81 | 4,911; 0 |
+| False failovers | 3,754 | 5,718, of which 1,946 were shed |
+| Masters before the cut, median; 90%; last: greatest slowdown | 10; 50; 152 | 4.8; 18; 58 |
+| The same: greatest backlog | 190; 2,380; 3,910 | 80; 460; 1,240 |
+| The same: greatest staleness | 1,010; 2,180; 6,650 | 340; 2,690; 3,430 |
+| The median master: cores busy; packets a second | 3.9; 35,000 | 4.0; 47,000 |
+
+The phase trace has 479 changes, from the first seconds.
+
+| Phase | p50; p90; p99 | Slowest 1% |
+|---|---|---|
+| Client to leader | 4.5; 36; 153 | 76 |
+| Admission to commit, the sum of the medians | 4.2 | 5.4 |
+| The master learns of it | 38; 305; 755 | 533 |
+| Wait for execution | 1.3; 146; 632 | 84 |
+| Execution and publication, the sum of the medians | 6.9 | 27 |
+| Wait for a packet | 47; 584; 1,087 | 291 |
+| To the agent | 14; 629; 1,296 | 676 |
+| The fastest 90%: computing; disk; sending; waiting | 15; 1; 181; 208 | |
+
+In the 12 wide changes of the steady window, half of the switches had one after 127, 90% after 214, and the last after 1,577.
+
+**Why the last were last.** Four of the five slowest went to one fleet, during its collection. The six masters with over 2.5 stolen cores were up to 2,700 stale at the median, against 240 for the 24 with under 1.5, and most of them lost all their agents. The limiter is therefore no longer the first cause. Starved hosts are, as the first item above says, and the third and fourth still hold.
