@@ -49,9 +49,10 @@ func TestWatchReconnectsAfterALongSilence(t *testing.T) {
 
 // Only the controller that has served the first page keeps the snapshot of a long listing.
 func TestListingWaitsBrieflyForTheOnlyControllerThatHasItsVersion(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
-	}
+	virtualtime.Run(t, func() { checkListingWaitsBrieflyForTheOnlyControllerThatHasItsVersion(t) }) // In real time, a stall would outlast the timeout of the page.
+}
+
+func checkListingWaitsBrieflyForTheOnlyControllerThatHasItsVersion(t *testing.T) {
 	cluster := startFakeCluster(t, 3)
 	apiClient, holder := cluster.newClient(t, false), cluster.controllers[0]
 	for _, other := range cluster.controllers[1:] {
@@ -70,9 +71,10 @@ func TestListingWaitsBrieflyForTheOnlyControllerThatHasItsVersion(t *testing.T) 
 }
 
 func TestSilentControllerLeavesTimeForTheHolderOfAListing(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
-	}
+	virtualtime.Run(t, func() { checkSilentControllerLeavesTimeForTheHolderOfAListing(t) }) // In real time, a stall would outlast the timeout of the page.
+}
+
+func checkSilentControllerLeavesTimeForTheHolderOfAListing(t *testing.T) {
 	// The silent one precedes the holder in one of these.
 	for holderIndex := range 2 {
 		cluster := startFakeCluster(t, 3)
