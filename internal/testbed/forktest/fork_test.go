@@ -33,10 +33,17 @@ func TestNoSwitchFollowsAClusterOfRestoredDisks(t *testing.T) {
 	fleet, err := c.StartFleet(ctx, 2)
 	require.NoError(t, err)
 	runCommand := func(input string, arguments ...string) string {
-		command := exec.CommandContext(ctx, c.Binary, append(arguments, "--config", c.ClientConfigFile)...)
-		command.Stdin = strings.NewReader(input)
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		var output []byte
+		require.NoError(t, cluster.WaitUntil(ctx, func() (err error) {
+			command := exec.CommandContext(ctx, c.Binary, append(arguments, "--config", c.ClientConfigFile)...)
+			command.Stdin = strings.NewReader(input)
+			// A stall of two controllers causes a refusal, which has no effect.
+			if output, err = command.CombinedOutput(); err != nil && strings.Contains(string(output), "refused: no controller majority") {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			require.NoError(t, err, "%s", output)
+			return nil
+		}))
 		return string(output)
 	}
 	// exchangeDisks stops the cluster, copies its directories to saved, and starts it from those in restored.
