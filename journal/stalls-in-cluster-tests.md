@@ -6,7 +6,7 @@
 
 | Injection | How |
 |---|---|
-| Stalls | One process, all processes, or a fifth of the threads of a test stopped for 30 ms to 1.5 s, on average every 0.4 to 3 s. For the tests of deadlines the longest was 0.4 or 0.7 s. `PTRACE_INTERRUPT` did this, because SIGCONT would also resume a controller that the test has paused. |
+| Stalls | One process, all processes, or a fifth of the threads of a test stopped for 30 ms to 1.5 s, in the last series to 2.5 s, on average every 0.4 to 3 s. For the tests of deadlines the longest was 0.4 or 0.7 s. `PTRACE_INTERRUPT` did this, because SIGCONT would also resume a controller that the test has paused. |
 | Slow disk | A `go build -overlay` of package `syscall` added 2 to 15 ms to each `fsync` and `fdatasync`, and 50 to 700 ms to one in 64. |
 
 ## Causes
@@ -20,13 +20,15 @@
 | `TestScenarios/chaos` | Once | Testbed: a peer's proxy acknowledges what the underlay then drops, so TCP's default backoff replaced the controller's timeout of 2 s. A partition of 4.4 s stopped commits for 6.8, 6.9 and 8.0 s. | The proxies dial as peers do: 4.8 and 5.3 s. |
 | `TestConcurrentListingsAreWholeOrRefused` | Twice | Test: a stall of over 1 s moved the agent, which rightly ended the listings in progress. | A round with another term or epoch at its end is repeated. Every returned table is still compared. |
 | `TestTableOf60000PortsIsListedWithinOneSession` | Once | Test: it exceeded the fixture's 60 s, which only guards against a hang. | It has 3 minutes. |
+| `TestNoSwitchFollowsAClusterOfRestoredDisks` | Once | Test: a stall of 2.4 s took the majority, and a command was rightly refused. | It repeats a command after that refusal only. |
+| `TestSilentControllerLeavesTimeForTheHolderOfAListing` | Once, in real time | Test: a stall outlasted the timeout of the page. | It and its sibling run only in virtual time. |
 | Any test that pauses a process | Never | By reading: the kernel gives SIGSTOP to one thread, and the others run on while that one waits for a CPU or a disk. | `Process.Pause` waits for the stop. |
 
 ## Failures that led to no change
 
 | Test | Conditions |
 |---|---|
-| `TestCallsDoNotWaitForAStuckController` | Injected stalls took 1.8 s of one call's limit of 2.5 s. |
+| `TestCallsDoNotWaitForAStuckController` | Three failures, each with an injected stall of 1.3 to 2.1 s during its own fault. Two calls exceeded the limit of 2.5 s, and one was refused for lack of a majority. |
 | The audit's `TestPromises` | Its own process did not run for 33 of 120 s, beside five benchmark clusters and seven other tests on six cores. |
 
 A host that leaves so little still fails these tests.
