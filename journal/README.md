@@ -77,6 +77,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Restart time](restart-time.md)
 - [Resuming without a leader, with any number of old disks](recovery-evidence.md)
 - [Room in the formats, without changing an entry or a flow](room-in-the-formats.md)
+- [Routed prefixes under Neutron](neutron-routed-prefixes.md)
 - [Saturation: masters that lag because of their own work](saturation.md)
 - [Send at once](send-at-once.md)
 - [Sharing between tenants](sharing.md)
@@ -93,6 +94,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [The differential test with real packets](differential-test.md)
 - [The egress budget](egress-budget.md)
 - [The Neutron driver](neutron-driver.md)
+- [The packet limiter on starved hosts](packet-limiter-noise.md)
 - [The schedule of the tests](test-schedule.md)
 - [The single sync under real power cuts](power-cuts.md)
 - [The tail after the hold was gone](tail-latency.md)
@@ -138,10 +140,16 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 
 ## Bug records
 
+- [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
+- [An answer that crossed a claim displaced the new holder](crossed-claims.md)
+- [Intermittent failures of the tests with real controllers](stalls-in-cluster-tests.md)
 - [`member remove` skipped its check in a star](removal-without-a-check.md)
 - [`member replace` refused non-voters and accepted a mistyped name](replacement-roles.md)
 - [`restore` made a revoked identity a voter](restore-with-revoked-member.md)
+- [Single packets that a shared miss meter drops](shared-miss-meters.md)
 - [`status` hid the surviving disk](status-of-an-empty-disk.md)
+- [Tests with real packets failed when a process stalled](stalls-in-packet-tests.md)
+- [The owner of a replayed connection](owner-of-a-replayed-connection.md)
 - [`trace` assumed one location, a tunnel and a router](trace-locations-and-paths.md)
 - [A `force-quorum` that failed had forced the quorum](failed-force-quorum.md)
 - [A backup replaced a symbolic link](backup-replaces-a-link.md)
