@@ -17,6 +17,7 @@
 | `TestHypervisorHolds2000Gateways` | It counted only the flows that the agent had written. If that agent was 100 ms late, its switch learned them, in another form: 1,288 of 2,001 after a pause. It also allowed 60 s for a hold-down that each stall restarts. | It counts both forms. The waits end with the test's timeout. |
 | `TestLargeCache` | It hung in 1 of 9 runs. Its new port modifies one megaflow, so the agent [empties the cache](megaflow-bug.md) up to a second later. If the test had paused the revalidators by then, `ovs-vswitchd` waited for them forever. | Before a pause it waits until the counter is published, and the agent has polled it twice. |
 | `TestLargeCache`, and the test with a virtual machine | On starved cores they needed more than the 4 minutes that every test had. | That timeout is no promise, and is 15 minutes. |
+| All with a large cache | After one revalidation of 200 ms the agent raises `max-revalidator` to 4 s, and each of the tests' waits then takes 8 s. On a third of a core, the guest of `TestKernelDatapath/LargeCache` was in its fourth subtest after 11 minutes. | They set the default of 500 ms explicitly. That guest then passed in 10 minutes, and the others in 16 of 16 runs with stalls. |
 | `TestLargeCacheWithIPv6` | By reading: an admitted packet had 500 ms. | It has 30 s. |
 | `TestConnectivity` | By reading: one ping had 500 ms. | It has 30 s, and the router's error ends the wait. |
 | All that count frames | By reading: frames that were still queued at the end did not count. | They count. |

@@ -47,7 +47,8 @@ func (s *site) countMegaflows(t *testing.T) int {
 // fillCache keeps the megaflows of another bridge in the datapath of hv-0 until the test ends.
 func (s *site) fillCache(t *testing.T) {
 	host, sender := s.hosts[0], ovstest.NewNamespace(t)
-	host.MustRun(t, "ovs-vsctl remove Open_vSwitch . other_config max-revalidator")
+	// That is the default. Unless it is set, the agent raises it to 4 s after one slow round, and the tests wait for about 60 rounds.
+	host.MustRun(t, "ovs-vsctl set Open_vSwitch . other_config:max-revalidator=500")
 	sender.MustRun(t, "ip link add eth0 up arp off type veth peer name filler netns %s", host.Namespace.GetPath())
 	sender.MustRun(t, "ip address add 10.0.0.1/8 dev eth0")
 	host.Namespace.MustRun(t, "ip link set filler up")
