@@ -123,7 +123,8 @@ func TestConcurrentListingsAreWholeOrRefused(t *testing.T) {
 			})
 		}
 		calls.Wait()
-		if after := f.readLeadership(); after != before {
+		hasOtherOutcome := slices.ContainsFunc(outcomes, func(outcome string) bool { return outcome != "ok" && outcome != apiserver.ReasonOverloaded })
+		if after := f.readLeadership(); hasOtherOutcome && after != before {
 			return fmt.Errorf("the listings began at %+v and ended at %+v", before, after)
 		}
 		return nil

@@ -129,7 +129,12 @@ func TestUploadIsCommittedAfterItsCallerHasLeft(t *testing.T) {
 	f.Controllers[0].DelaySyncs(200 * time.Millisecond)
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
-	go func() { _, _ = f.client.Apply(ctx, client.NewApplyRequest(tenant.PutPorts(0, uploadedPortCount)...)) }()
+	// An upload is pending for about one sync, so a stalled test can miss one.
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = f.client.Apply(ctx, client.NewApplyRequest(tenant.PutPorts(0, uploadedPortCount)...))
+		}
+	}()
 	waitForUploadCount := func(count int) {
 		f.waitUntil(func() error {
 			if _, metrics := f.fetchMonitor(f.Controllers[0], "/metrics"); !strings.Contains(metrics, fmt.Sprintf("holdfast_pending_uploads %d\n", count)) {
