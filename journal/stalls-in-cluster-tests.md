@@ -18,10 +18,12 @@
 | `TestUnreadableDirectoryIsKeptAfterAQuickRestart` | 2 of 4 with the race detector | Product: [a stalled leader passed for a quorum](read-error-after-a-quick-restart.md). | Fixed |
 | `TestVoterOfALostHistoryWithAReusedTermWithdraws` | Once, on the slow disk | Product: the status advised a restart before the mark of divergence was synced. That restart kept the directory, and the controller diverged again. Two more tests follow the same advice. | The advice waits for the sync. |
 | `TestScenarios/chaos` | Once | Testbed: a peer's proxy acknowledges what the underlay then drops, so TCP's default backoff replaced the controller's timeout of 2 s. A partition of 4.4 s stopped commits for 6.8, 6.9 and 8.0 s. | The proxies dial as peers do: 4.8 and 5.3 s. |
-| `TestConcurrentListingsAreWholeOrRefused` | Twice | Test: a stall of over 1 s moved the agent, which rightly ended the listings in progress. | A round with another term or epoch at its end is repeated. Every returned table is still compared. |
+| `TestConcurrentListingsAreWholeOrRefused` | Twice | Test: a stall of over 1 s moved the agent, which rightly ended the listings in progress. | A round with another error, and another term or epoch at its end, is repeated. My first version also repeated rounds without an error, and once used up the timeout. Every returned table is still compared. |
 | `TestTableOf60000PortsIsListedWithinOneSession` | Once | Test: it exceeded the fixture's 60 s, which only guards against a hang. | It has 3 minutes. |
 | `TestNoSwitchFollowsAClusterOfRestoredDisks` | Once | Test: a stall of 2.4 s took the majority, and a command was rightly refused. | It repeats a command after that refusal only. |
 | `TestSilentControllerLeavesTimeForTheHolderOfAListing` | Once, in real time | Test: a stall outlasted the timeout of the page. | It and its sibling run only in virtual time. |
+| `TestAuditRecordsOfAStalledDiskComeFromACheckpoint` | Once | Product: a controller with a stalled disk proposed a maintenance call's audit record only once. A stall of the voter then lost the record of an acknowledged call. An aimed stall reproduced it in 5 of 6 runs. | The proposal is repeated for 5 s. `TestAuditRecordOfAStalledDiskOutlastsAStallOfTheMajority` fails without that. |
+| `TestUploadIsCommittedAfterItsCallerHasLeft` | Once | Test: it polled for a state that lasts about 200 ms, during a stall of 1.1 s. | The caller repeats its upload until the test has seen one. |
 | Any test that pauses a process | Never | By reading: the kernel gives SIGSTOP to one thread, and the others run on while that one waits for a CPU or a disk. | `Process.Pause` waits for the stop. |
 
 ## Failures that led to no change
@@ -29,6 +31,8 @@
 | Test | Conditions |
 |---|---|
 | `TestCallsDoNotWaitForAStuckController` | Three failures, each with an injected stall of 1.3 to 2.1 s during its own fault. Two calls exceeded the limit of 2.5 s, and one was refused for lack of a majority. |
+| `TestWaitForVersionAcrossControllers` | Once, a call was refused for lack of a majority during a stall of 1.8 s. |
+| `TestLoadAboveCapacityIsRefusedAndAcknowledgedWritesSurvive` | Once, a stored write returned `internal` in a run with two stalls of 2 s. The error's text was not kept. It may be the reset of a stream whose client did not read, which is an unknown outcome. |
 | The audit's `TestPromises` | Its own process did not run for 33 of 120 s, beside five benchmark clusters and seven other tests on six cores. |
 
 A host that leaves so little still fails these tests.

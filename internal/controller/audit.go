@@ -9,11 +9,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/controller/apiserver"
 	"github.com/nalora-cloud/holdfast/internal/controller/audittrail"
+	"github.com/nalora-cloud/holdfast/internal/controller/peers"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
@@ -22,6 +25,8 @@ const (
 	maxAuditedOperations = 16
 	// auditSyncInterval is how often the audit log is synced from feature version 5 on.
 	auditSyncInterval = 100 * time.Millisecond
+	// auditRetryTimeout is how long the answer to a call waits for a majority that can store its record.
+	auditRetryTimeout = 5 * time.Second
 	// auditPositionName is the file of audittrail.Follower in the data directory.
 	auditPositionName = "audit-position"
 )
@@ -81,8 +86,17 @@ func (c *controller) auditCall(ctx context.Context, method string, err error, de
 	// The new context has no precondition, because the command changes nothing.
 	commitContext, cancel := context.WithTimeout(context.Background(), queryTimeout)
 	defer cancel()
-	if _, err := c.writes.CommitCommand(commitContext, command, command.GetSettingsChange().RequestId); err != nil {
-		c.logger.Warn("a power cut can lose an audit record", "method", method, "error", err)
+	for deadline := time.Now().Add(auditRetryTimeout); ; time.Sleep(auditSyncInterval) {
+		_, err := c.writes.CommitCommand(commitContext, command, command.GetSettingsChange().RequestId)
+		if err == nil {
+			return
+		}
+		// The call may have removed this controller, which then reaches no majority again.
+		_, isMember := peers.FindMember(c.node.GetStatus().Members, c.config.Name)
+		if connect.CodeOf(err) != connect.CodeUnavailable || !isMember || c.stopping.Load() || time.Now().After(deadline) {
+			c.logger.Warn("a power cut can lose an audit record", "method", method, "error", err)
+			return
+		}
 	}
 }
 

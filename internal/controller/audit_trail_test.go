@@ -101,6 +101,31 @@ func TestAuditRecordsOfAStalledDiskComeFromACheckpoint(t *testing.T) {
 	require.NotContains(t, readAuditFiles(stalled), "network/later")
 }
 
+func TestAuditRecordOfAStalledDiskOutlastsAStallOfTheMajority(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, NonVoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+	voter, stalled := f.Controllers[0], f.Controllers[1]
+	f.restartWithAuditLog(stalled)
+	f.applyAudited(stalled, putNetwork("first", "10.0.0.0/24"))
+	undo := stalled.DelaySyncs(20 * time.Second)
+	service, errs := f.dial(stalled), make(chan error, 1)
+	go func() {
+		errs <- cluster.WaitUntil(f.ctx, func() error {
+			return getCallError(f, service.Revoke, &holdfastv1.RevokeRequest{Role: "operator", Name: "audited"})
+		})
+	}()
+	// The call now waits for its audit log, and then commits the record.
+	f.waitForStatus(voter, func(status *holdfastv1.GetStatusResponse) bool { return len(status.RevokedIdentities) > 0 })
+	voter.Pause()
+	time.Sleep(1800 * time.Millisecond)
+	voter.Resume()
+	f.requireNoError(<-errs)
+	f.requireNoError(stalled.PowerOff())
+	f.requireNoError(undo())
+	f.startControllers(stalled)
+	f.waitForAuditRecords(stalled, `"identity":"operator/audited","undo":false`)
+}
+
 func TestRestartRepeatsNoSyncedAuditRecord(t *testing.T) {
 	clustertest.RunInParallel(t)
 	f := startFixtureInMemory(t, cluster.Options{VoterCount: 1})
