@@ -58,9 +58,10 @@ func waitForVersion(t *testing.T, apiClient *client.Client) (timeoutMilliseconds
 }
 
 func TestVerdictMovesEveryCallOnceAndNeedsNoHedge(t *testing.T) {
-	if virtualtime.Delegate(t) {
-		return
-	}
+	virtualtime.Run(t, func() { checkVerdictMovesEveryCallOnce(t) }) // In real time, a stall can move calls before the verdict.
+}
+
+func checkVerdictMovesEveryCallOnce(t *testing.T) {
 	const callCount = 1000 // Above the initial budget of hedges.
 	cluster := startFakeCluster(t, 3)
 	leader, apiClient := cluster.controllers[0], cluster.newClient(t, true)

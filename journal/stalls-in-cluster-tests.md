@@ -24,6 +24,7 @@
 | `TestSilentControllerLeavesTimeForTheHolderOfAListing` | Once, in real time | Test: a stall outlasted the timeout of the page. | It and its sibling run only in virtual time. |
 | `TestAuditRecordsOfAStalledDiskComeFromACheckpoint` | Once | Product: a controller with a stalled disk proposed a maintenance call's audit record only once. A stall of the voter then lost the record of an acknowledged call. An aimed stall reproduced it in 5 of 6 runs. | The proposal is repeated for 5 s. `TestAuditRecordOfAStalledDiskOutlastsAStallOfTheMajority` fails without that. |
 | `TestUploadIsCommittedAfterItsCallerHasLeft` | Once | Test: it polled for a state that lasts about 200 ms, during a stall of 1.1 s. | The caller repeats its upload until the test has seen one. |
+| `TestVerdictMovesEveryCallOnceAndNeedsNoHedge` | Once, in real time | Test: after stalls of 1.7 and 1.2 s it waited without a timeout for a call to reach the leader. The client had probably chosen another controller. | It runs only in virtual time, and so no longer with the race detector. |
 | Any test that pauses a process | Never | By reading: the kernel gives SIGSTOP to one thread, and the others run on while that one waits for a CPU or a disk. | `Process.Pause` waits for the stop. |
 
 ## Failures that led to no change
