@@ -1,20 +1,19 @@
 # Tempest against the Neutron driver
 
-`tempest.api.network` of Tempest 33, with IPv6 and its subnet attributes enabled, and with Keystone but no Nova: `integrations/neutron/test.sh -s tests/conformance/test_network_api.py`. It took 25 minutes on 2 shared cores with four workers. Much of that is Tempest's own sleep of 10 s for each subnet that it deletes.
+`tempest.api.network` of Tempest 33, with IPv6 and its subnet attributes enabled, and with Keystone but no Nova: `integrations/neutron/test.sh -s tests/conformance/test_network_api.py`. The external network has only IPv4, so no gateway routes IPv6. The last run took 35 minutes with four workers, on 2 cores beside other tests. Much of that is Tempest's own sleep of 10 s for each subnet that it deletes.
 
-**231 passed, 3 failed and 14 were skipped.** A class that skips in its setup counts once. Afterwards Holdfast equalled Neutron's database, and the driver had logged no rejected write: each unsupported state was refused before its commit.
+**234 passed, none failed and 14 were skipped.** A class that skips in its setup counts once. Afterwards Holdfast equalled Neutron's database, and the driver had logged no rejected write: each unsupported state was refused before its commit.
 
 | Driver | Passed | Failed | Skipped |
 |---|---|---|---|
 | Without IPv6 and source NAT | 152 | 36 | 16 |
 | With them | 229 | 5 | 14 |
 | Also accepting a gateway without IPv4, and an unassociated floating IP in a `geneve` network | 231 | 3 | 14 |
+| Also accepting `host_routes` in an IPv6 subnet, and checking routed prefixes | 234 | 0 | 14 |
 
-## Failures
+## The last three failures
 
-| Count | Reason | Tests |
-|---|---|---|
-| 3 | `host_routes` in an IPv6 subnet are rejected with status 400. Neither DHCPv6 nor a router advertisement can name another next hop, so accepting them would ignore them. | Of `NetworksIpV6Test`: `test_create_delete_subnet_all_attributes`, `test_create_delete_subnet_with_host_routes_and_dns_nameservers` and `test_update_subnet_gw_dns_host_routes_dhcp` |
+Three tests of `NetworksIpV6Test` set `host_routes` in an IPv6 subnet. The driver rejected them, because neither DHCPv6 nor a router advertisement can name another next hop. But Neutron's DHCP agent (`agent/linux/dhcp.py`) sends them only for IPv4 as well, and accepts both. They also have a reader outside the driver: Nova writes a subnet's routes of either IP version into `network_data.json` (`nova/virt/netutils.py`). The driver now accepts them and sends nothing. Nova's part was read, not run.
 
 ## Skips
 
