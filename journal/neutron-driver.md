@@ -57,6 +57,12 @@ Two requests could each pass on their own snapshot, and together attach two rout
 
 `tests/stress` sends random requests from five clients about some 50 resources. Each round has one fault: a killed or paused leader, a lost majority, killed or paused workers, or delayed and lost writes. It then requires no rejected write, no drift and the right statuses. Three seeds passed, with 27 rounds and about 1,750 operations in all, which is what 2 cores allowed. The few responses with status 500 had Neutron's own exceptions: a `TypeError` for a SLAAC address in a port creation, and constraint violations of binding and router rows in concurrent requests.
 
+A later run (seed 6, with a dual-stack external network) ended its 16th round, after about 500 operations, with a difference, an empty queue and no rejected write. The assertion did not print the difference, so its cause is unknown. Reading found one that fits: a request that disables a network or changes a QoS policy queued only the dependents in its own snapshot, so one that was committed and written meanwhile kept the former values. `tests/stress/test_concurrent_dependents.py` reproduces that for a policy. These dependents are now found with locking reads. The lookups from a port to its router and floating IPs still use the snapshot. Neither this run nor one of seed 5, which passed, drew a conflict of routed prefixes.
+
+### A slow machine
+
+The system tests passed three times on 2 cores that they shared with busy loops and other test runs, in 14 to 28 minutes. In one run the controllers, agents and MariaDB were also stopped 161 times for 0.2 to 1.5 s. The longest wait took 47 s of its 90. Reading the tests found three causes of rare failures, which are removed: calls of the tests and of the command that one election ended; two fixed addresses that Neutron could allocate at random, about once in 250 runs each; and a pause of a worker that had already been killed.
+
 ## Status
 
 Neutron sets a port `DOWN` at each change of its binding, including `migrating_to`, and sends Nova's event at the next change to `ACTIVE`. Letting the status follow `target_state` during a migration gives exactly one event, and needs no state besides the status.

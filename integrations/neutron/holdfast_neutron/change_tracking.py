@@ -177,18 +177,20 @@ def submit_changes(session: Session) -> None:
         routed_prefixes.validate_new_subnet(connection, network_id, ip_version)
     changed = resolve_keys(connection, changes.changed, changes.created)
     changed_ids, validated_ids = group_ids(changes.changed), group_ids(to_validate)
+    # A dependent that is newer than this transaction's snapshot may already be written, with the former values.
     network_ids = changes.toggled_network_ids | changed_ids[NETWORK_PORTS]
-    changed |= create_keys(PORT, reader.fetch_ids(connection, reader.PORTS_OF_NETWORKS, network_ids))
-    changed |= create_keys(PORT, reader.fetch_ids(connection, reader.PORTS_OF_POLICIES, changed_ids[QOS_POLICY]))
+    network_ids |= reader.fetch_latest_ids(connection, reader.NETWORKS_OF_POLICIES, changed_ids[QOS_POLICY])
+    changed |= create_keys(PORT, reader.fetch_latest_ids(connection, reader.PORTS_OF_NETWORKS, network_ids))
+    changed |= create_keys(PORT, reader.fetch_latest_ids(connection, reader.PORTS_OF_POLICIES, changed_ids[QOS_POLICY]))
     # A group becomes shared with its first use by another project.
     changed |= create_keys(SECURITY_GROUP, reader.fetch_ids(connection, reader.FOREIGN_GROUPS_OF_PORTS, validated_ids[PORT]))
     changed |= create_keys(
         SECURITY_GROUP, reader.fetch_ids(connection, reader.FOREIGN_GROUPS_OF_RULES, validated_ids[SECURITY_RULE])
     )
     for statement in (reader.ROUTERS_OF_NETWORKS, reader.GATEWAY_ROUTERS_OF_NETWORKS):
-        changed |= create_keys(ROUTER, reader.fetch_ids(connection, statement, changes.toggled_network_ids))
+        changed |= create_keys(ROUTER, reader.fetch_latest_ids(connection, statement, changes.toggled_network_ids))
     changed |= create_keys(
-        FLOATING_IP, reader.fetch_ids(connection, reader.FLOATING_IPS_OF_NETWORKS, changes.toggled_network_ids)
+        FLOATING_IP, reader.fetch_latest_ids(connection, reader.FLOATING_IPS_OF_NETWORKS, changes.toggled_network_ids)
     )
     if changes.released_addresses:
         network_ids = changes.deleted_port_network_ids | reader.fetch_ids(connection, reader.NETWORKS_OF_PORTS, changed_ids[PORT])

@@ -51,6 +51,11 @@ def fetch_ids(connection: Connection, statement: Any, ids: Collection[str]) -> s
     return {row[0] for row in fetch_rows(connection, statement, ids)}
 
 
+def fetch_latest_ids(connection: Connection, statement: Any, ids: Collection[str]) -> set[str]:
+    """A locking read also returns the rows that were committed after the snapshot, and delays new ones until the commit."""
+    return fetch_ids(connection, statement.with_for_update(read=True), ids) if ids else set()
+
+
 NETWORK_ROWS = (
     select_columns(networks, "id project_id status mtu", external_networks.c.network_id.isnot(None))
     .select_from(networks.outerjoin(external_networks))
@@ -328,10 +333,8 @@ GATEWAY_ROUTERS_OF_PHYSICAL_NETWORKS = (
     .where(segments.c.physical_network.in_(IDS))
 )
 FLOATING_IPS_OF_ROUTERS = sa.select(floating_ips.c.id).where(floating_ips.c.router_id.in_(IDS))
-PORTS_OF_POLICIES = sa.union(
-    sa.select(port_policies.c.port_id).where(port_policies.c.policy_id.in_(IDS)),
-    sa.select(ports.c.id).where(ports.c.network_id == network_policies.c.network_id, network_policies.c.policy_id.in_(IDS)),
-)
+PORTS_OF_POLICIES = sa.select(port_policies.c.port_id).where(port_policies.c.policy_id.in_(IDS))
+NETWORKS_OF_POLICIES = sa.select(network_policies.c.network_id).where(network_policies.c.policy_id.in_(IDS))
 # The groups of other projects that ports, or rules, name.
 used_groups = groups.alias()
 FOREIGN_GROUPS_OF_PORTS = (

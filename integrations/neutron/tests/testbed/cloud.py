@@ -92,7 +92,8 @@ class Cloud:
         """No periodic comparison is due during the tests, so this checks the queue alone."""
         self.wait_for_queue(change_queue.INTENT)
         wait_until("no write is rejected", lambda: self.count_rows(tables.rejections) == 0)
-        assert self.list_differences() == []
+        differences = self.list_differences()
+        assert not differences, differences
 
 
 class Project:
