@@ -1,6 +1,6 @@
 # Tempest against the Neutron driver
 
-`tempest.api.network` of Tempest 33, with IPv6 and its subnet attributes enabled, and with Keystone but no Nova: `integrations/neutron/test.sh -s tests/conformance/test_network_api.py`. The external network has only IPv4, so no gateway routes IPv6. The last run took 35 minutes with four workers, on 2 cores beside other tests. Much of that is Tempest's own sleep of 10 s for each subnet that it deletes.
+`tempest.api.network` of Tempest 33, with IPv6 and its subnet attributes enabled, and with Keystone but no Nova: `integrations/neutron/test.sh -s tests/conformance/test_network_api.py`. The external network has only IPv4, so no gateway routes IPv6. The last run preceded the commit "neutron: queue the dependents that are newer than the request's snapshot", and took 35 minutes with four workers, on 2 cores beside other tests. Much of that is Tempest's own sleep of 10 s for each subnet that it deletes.
 
 **234 passed, none failed and 14 were skipped.** A class that skips in its setup counts once. Afterwards Holdfast equalled Neutron's database, and the driver had logged no rejected write: each unsupported state was refused before its commit.
 
