@@ -420,3 +420,72 @@ The fastest 90% of the steady changes spent 2.2 sending, 1.3 waiting (0.7 for th
 - **The steady tail is now more work, and no longer a wait:** over half of the slowest changes are wide. One to 2,400 switches takes about 100 of CPU time, at 30 µs per packet in a fleet and about 13 in a controller. With the 16 cores that other work leaves, that is 6, and two such changes often overlap. Profiles of both sides are flat.
 - **After a crash,** the takeover puts 30 to 45 changes above 12, of the 100 that the p99 allows, and the rest of the window [200 to 300](cheaper-takeover.md#the-verdict-no-longer-waits). A quarter of the slowest met a collection. The next steps are less garbage per change, and the combination that had 12.1 with [four controllers](cheaper-takeover.md#the-rest-of-the-window).
 - **The last sweep** follows the last `Hello`, which arrives 9 after it was sent. I did not isolate that wait.
+
+## The final code
+
+Commit `82063cab`, with the same method. **A change took 5.2 to 6.4 / 15.8 to 18.2, beside a [limit](#the-limit) of 0.7 / 3 to 4.5. The p99 after a crash was 16.3, as the median of ten, against 32.8 for the release. The target of 12 is missed.** No run was discarded, and none had a violation, a redundant write, a false election or a false failover.
+
+| Run | Commit | Stolen cores | Steady | Floor | p99 after each crash | Last sweeps | Cores per controller; of the fleets | Packets/s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `b605e35` | 1.3 | 16.4 / 32.9 | 1.7 / 5.2 | 34.6, 32.5, 33.1, 31.7 | 75, 71, 73, 68 | 1.77; 11.0 | 263,000 |
+| 2 | `82063cab` | 0.27 | 5.2 / 15.8 | 1.5 / 4.3 | 17.8, 13.3, 12.6, 14.7 | 20, 23, 27, 31 | 2.21; 10.7 | 423,000 |
+| 3 | `b605e35` | 0.46 | 16.1 / 33.5 | 1.6 / 4.3 | 35.1, 37.5, 34.4 | 70, 58, 81 | 1.80; 11.2 | 264,000 |
+| 4 | `82063cab` | 0.91 | 6.4 / 18.2 | 1.9 / 5.7 | 17.3, 20.8, 15.2 | 23, 23, 35 | 2.21; 10.6 | 413,000 |
+| 5 | `b605e35` | 0.40 | 15.8 / 32.5 | 1.6 / 3.4 | 27.7, 27.4, 28.7 | 57, 56, 69 | 1.81; 11.2 | 264,000 |
+| 6 | `82063cab` | 0.70 | 6.1 / 17.6 | 1.7 / 5.5 | 15.0, 18.4, 18.3 | 23, 32, 42 | 2.21; 10.7 | 417,000 |
+
+The rest is from run 2: 6,814 steady changes, and 10,002 after the crashes.
+
+| Phase | Activity | p50 | p90 | p99 | Last | Mean of the fastest 90% | Mean of the slowest 1% | After the crash: p99 | Its slowest 1% |
+|---|---|---|---|---|---|---|---|---|---|
+| `schedule` | Waiting | 0.14 | 0.63 | 2.1 | 4.2 | 0.25 | 0.41 | 2.0 | 0.54 |
+| `client` | Sending | 0.23 | 0.77 | 2.2 | 6.3 | 0.34 | 0.77 | 2.0 | 0.75 |
+| `admit` | Computing | 0.03 | 0.07 | 0.32 | 1.0 | 0.04 | 0.06 | 0.32 | 0.05 |
+| `propose` | Waiting | 0.73 | 1.4 | 2.1 | 6.2 | 0.74 | 1.0 | 2.1 | 1.4 |
+| `append` | Sending | 0.26 | 0.61 | 1.4 | 3.6 | 0.31 | 0.57 | 1.5 | 0.51 |
+| `disk_queue` | Disk | 0.07 | 0.18 | 0.40 | 4.1 | 0.09 | 0.12 | 0.39 | 0.08 |
+| `sync` | Disk | 0.58 | 1.1 | 2.3 | 5.6 | 0.66 | 1.0 | 2.0 | 0.78 |
+| `commit` | Sending | 0.20 | 0.45 | 1.6 | 4.7 | 0.26 | 0.48 | 1.6 | 0.40 |
+| `notify` | Sending | 0.29 | 1.2 | 3.2 | 8.6 | 0.47 | 1.1 | 2.5 | 0.47 |
+| `apply_queue` | Waiting | 0.02 | 0.21 | 1.9 | 7.2 | 0.10 | 0.70 | 1.6 | 0.66 |
+| `execute` | Computing | 0.15 | 0.32 | 1.2 | 4.5 | 0.19 | 0.34 | 0.90 | 0.49 |
+| `publish` | Computing | 0.20 | 1.0 | 2.5 | 9.1 | 0.35 | 1.2 | 2.5 | 1.4 |
+| `hold` | Waiting | 0.18 | 1.4 | 4.9 | 16.6 | 0.38 | 2.7 | 5.9 | 4.6 |
+| `send` | Sending | 0.30 | 0.58 | 1.9 | 5.7 | 0.35 | 0.43 | 1.9 | 0.61 |
+| `receive` | Sending | 0.37 | 2.2 | 7.8 | 21.9 | 0.63 | 9.0 | 5.1 | 6.2 |
+| `write` | Computing | 0.00 | 0.03 | 1.2 | 9.5 | 0.03 | 0.27 | 0.87 | 0.09 |
+| **Total** |  | 5.2 | 8.8 | 16.3 | 34.4 | 5.2 | 20.3 | 14.9 | 19.0 |
+
+Each cell of the takeover is the median of the three crashes that the trace covers.
+
+| Step | Half | 90% | Last |
+|---|---|---|---|
+| The switches of a change with a fan-out above 1,000, steady | 5.2 / 10.5 | 7.0 / 15.3 | 8.6 / 26.4 |
+| The same after the crash | 5.5 / 11.1 | 7.4 / 16.4 | 8.9 / 22.2 |
+| The leader is given up | 2.3 | 2.3 | 2.3 |
+| A new one is known | 4.9 | 8.2 | 8.2 |
+| Its first commit is known | 8.2 | 9.6 | 9.6 |
+| The session has ended | 5.6 | 7.1 | 8.8 |
+| The new master has the `Hello` | 7.9 | 9.0 | 12.4 |
+| It has applied the `Acquire` | 14.0 | 15.4 | 15.7 |
+| The agent has verified the snapshot | 15.8 | 17.4 | 22.8 |
+
+The fastest 90% of the steady changes spent 2.4 sending, 1.5 waiting (0.7 for the previous batch), 0.7 on disk and 0.6 computing. Of the 32 cores, 11.8 ran user code, 7.3 the kernel and 2.2 its packet processing; 0.6 were idle with a disk write outstanding, and 7.8 were idle.
+
+| The slowest 1%, by their longest phase | `hold` | `receive` | Wide | Met a controller's collection | Met a fleet's | On the controller that had most |
+|---|---|---|---|---|---|---|
+| Steady, 69 changes | 10 | 45 | 15 | 6 | 19 | 22 |
+| After the crash, 101 | 47 | 40 | 24 | 29 | 30 | 38 |
+
+The last ones waited for others: for a core of their fleet in the steady state, and also for a writer after a crash. The crash no longer shows in the p99, so what stands in the way is the steady tail. It moves with the host: on other machines with under 0.1 stolen cores, the steady p99 was 10.0 to 12.6.
+
+### Single comparisons
+
+| Question | With | Without |
+|---|---|---|
+| Backups, `steady` at `82063cab` (0.07; 0.06 stolen) | 4.5 / 10.0, 2.15 cores | 4.3 / 9.8, 2.06 cores |
+| Backups, `steady` at `764c2ca3` (3.5; 2.2) | 7.5 / 24.6 | 6.0 / 27.9 |
+| Backups, `--fairness` at `82063cab` (0.27; 0.06) | 130 / 3,485 | 7.7 / 2,313 |
+| The load limit, `--bulk-load churn` with all agents at `764c2ca3` (0.65; 0.60): the others; that tenant; packets/s | 17.5 / 53; 65 / 99; 247,000 | 23 / 131; 66 / 236; 399,000 |
+
+The load limit therefore cost nothing there: the fleets lack the cores for more packets. `site-loss` had a p99 of 43.7 at `764c2ca3` too, so its rise from 26 to 30 is older, and was not isolated. That run's tables failed the check only because a later driver computed the digests: "flow: give one flow text one value" changed them at the unreleased feature version 5. A driver of its parent accepts that binary.
