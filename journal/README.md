@@ -122,6 +122,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Costs of single components](component-costs.md)
 - [Fifty chaos seeds, and the one-hour soak](chaos-and-soak.md)
 - [Figures of earlier commits](earlier-figures.md)
+- [Final check of the promises](final-check.md)
 - [Independent check of the promises](independent-check.md)
 - [Measuring against OVN](ovn-comparison.md)
 - [Nalora on separate machines](separate-machines.md)

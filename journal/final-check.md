@@ -1,6 +1,6 @@
 # Final check of the promises
 
-The tester is a model that wrote none of the product's code and changed none. At `82063cab`, the last commit with product code when this was written, it found no lost write and no wrong answer in 335,957 transactions and 182 faults. Earlier it found one redundant flow write on Open vSwitch, which is fixed.
+The tester is a model that wrote none of the product's code and changed none. At `82063cab` it found no lost write and no wrong answer in 335,957 transactions and 182 faults. Earlier it found one redundant flow write on Open vSwitch, which is fixed.
 
 ## Promises and checks
 
@@ -60,6 +60,13 @@ The model and the checks share no logic with the product. The expected tables do
 
 Another 23 runs, on `764c2ca3` and the commits between, had 667,761 transactions and 411 faults. Their only failures are the finding and the harness errors below.
 
+## Runs at `8c6865c6`
+
+That is the last commit with product code. It adds a fix of the audit log and one of the Neutron driver.
+
+- The eight setups above ran again with seeds 901 to 908, and all passed. The slowest delivery took 1.1 s.
+- 99 scripts that reproduce bugs of earlier releases ran on real processes, and 98 passed. The other damages a record in Pebble's WAL, and found none, because only the ring had it yet. It passed once it damaged the ring instead.
+
 ## Finding
 
 At `764c2ca3`, a change of a floating IP's port IP within one network rewrote one flow of table 60 with its own value, against P2. It lost no data and gave no wrong answer. The flow's compact form held the port IP, which its text omits. The in-memory switch counts such a write as a modification, so only Open vSwitch showed it. A scan of the expected tables for two compact flows with one text found the same defect in a gateway's ARP flow. Both are fixed, `TestKeyIdentifiesMatch` checks for them, and neither the counter nor the scan shows one at `82063cab`.
@@ -88,7 +95,7 @@ Seven defects were planted in a copy of `764c2ca3`, and each was caught. Three n
 4. It expected a wait for a put that repeats a binding to await an earlier put's slices. Such a put alters no table, and the manual says so.
 5. It expected `delivered` from a trace while it had killed `ovs-vswitchd` on the path. `dropped` with that cause is right.
 
-No second reader has checked these corrections. The runs of 3 to 5 were repeated with their seeds, which fix the faults but not the timing.
+A second reader, also a model, read this list but not the harness. The runs of 3 to 5 were repeated with their seeds, which fix the faults but not the timing.
 
 ## Not checked
 
