@@ -25,7 +25,7 @@ every agent finds that its host meets the requirements of VERSION. The refusal
 and "holdfast status" name those that do not. Each switch then receives the
 flows that differ, in one batch. The feature version cannot be lowered, so no
 controller or agent can be downgraded afterwards.`,
-		Example: "  holdfast backup before-raise.backup && holdfast feature-version raise 5",
+		Example: "  holdfast backup before-raise.backup && holdfast feature-version raise 6",
 		Args:    cobra.ExactArgs(1),
 	}
 	dryRun := command.Flags().Bool("dry-run", false, "run the checks and change nothing")

@@ -49,7 +49,7 @@ func (e Entry) IsValid() bool {
 	case e.IsWide():
 		return kind >= firstWideKind && kind < wideKindLimit || kind >= firstWideValueKind && kind < wideValueKindLimit
 	case kind == KindPipelineOptions:
-		return e.PipelineOptions()&^Version5Options == 0
+		return e.PipelineOptions()&^Version6Options == 0
 	default:
 		return kind >= firstEscapedKind && kind < escapedKindLimit
 	}

@@ -40,7 +40,7 @@ const (
 	OptionNetworkTenantsNamed PipelineOptions = 1 << 40
 )
 
-// Version5Options are those of every view at feature version 5. They must not change once that is released.
+// Version5Options are those of every view at feature version 5. They must not change.
 const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOversizedReported | OptionOwnAnnouncementsMetered | OptionInterfacesMarked |
 	OptionCopiesCommitted | OptionShortPath | OptionCacheKeys |
 	OptionPriorityTagsRemoved |
@@ -51,6 +51,9 @@ const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOver
 	OptionUnfilteredPortsTracked |
 	OptionGateways |
 	OptionPeerOwnersCarried
+
+// Version6Options are those of every view at feature version 6. They must not change once that is released.
+const Version6Options = Version5Options
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

@@ -13,7 +13,7 @@ import (
 var maxIPv6 = IPv6{1<<64 - 1, 1<<64 - 1}
 
 func TestEscapedAndWideEntriesRoundTrip(t *testing.T) {
-	checkRoundTrip(t, KindPipelineOptions, Entry.PipelineOptions, Version5Options)
+	checkRoundTrip(t, KindPipelineOptions, Entry.PipelineOptions, Version6Options)
 	for _, subnet := range []Prefix{{}, {1 << 31, 1}, {1<<32 - 256, 24}, {0, 32}, {1<<32 - 1, 32}} {
 		checkRoundTrip(t, KindSubnetDHCPServer, Entry.SubnetDHCPServer, SubnetDHCPServer{subnet, DHCPServer{1<<32 - 1, 65535}})
 		checkRoundTrip(t, KindSubnetDNSServer, Entry.SubnetDNSServer, SubnetDNSServer{subnet, DNSServer{255, 1<<32 - 1}})
@@ -42,7 +42,7 @@ func TestEscapedAndWideEntriesRoundTrip(t *testing.T) {
 
 func TestEntriesOfALaterReleaseAreInvalid(t *testing.T) {
 	for name, invalid := range map[string]Entry{
-		"option":                    (Version5Options | 1<<63).Encode(),
+		"option":                    (Version6Options | 1<<63).Encode(),
 		"escaped kind":              newEscapedEntry(escapedKindLimit, 0, 0),
 		"escape of a short kind":    newEscapedEntry(KindNeighbor, 0, 0),
 		"wide kind":                 newEscapedEntry(wideKindLimit, 0, 0).widen(wideOperands{}),

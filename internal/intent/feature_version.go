@@ -9,13 +9,14 @@ const (
 	// FeatureVersion1 is the behavior of the first release. A log that
 	// no checkpoint precedes starts at it, so it must never change.
 	FeatureVersion1 uint32 = 1
-	// FeatureVersion2 to FeatureVersion5 are the behaviors that docs/upgrade.md lists under "Feature versions".
+	// FeatureVersion2 to FeatureVersion6 are the behaviors that docs/upgrade.md lists under "Feature versions".
 	FeatureVersion2 uint32 = 2
 	FeatureVersion3 uint32 = 3
 	FeatureVersion4 uint32 = 4
 	FeatureVersion5 uint32 = 5
+	FeatureVersion6 uint32 = 6
 	// SupportedFeatureVersion is the highest feature version that this release implements.
-	SupportedFeatureVersion = FeatureVersion5
+	SupportedFeatureVersion = FeatureVersion6
 )
 
 // NewState returns the state of a new cluster, which is at SupportedFeatureVersion.

@@ -40,10 +40,10 @@ func requireGoldenFile(t *testing.T, name string, lines []string) {
 	require.Equal(t, string(expected), strings.Join(lines, "\n")+"\n")
 }
 
-// Release b605e35 wrote these files. An entry that differs fails the digests between
+// Releases b605e35 and 92ef98e4 wrote these files. An entry that differs fails the digests between
 // releases, and a flow that differs is rewritten by the upgrade of an agent.
 func TestEntriesAndFlowsOfReleasedFeatureVersionsAreUnchanged(t *testing.T) {
-	for _, featureVersion := range []uint32{intent.FeatureVersion3, intent.FeatureVersion4} {
+	for _, featureVersion := range []uint32{intent.FeatureVersion3, intent.FeatureVersion4, intent.FeatureVersion5} {
 		records := computeGoldenView(t, featureVersion)
 		var lines []string
 		var summary entry.Summary
@@ -59,13 +59,15 @@ func TestEntriesAndFlowsOfReleasedFeatureVersionsAreUnchanged(t *testing.T) {
 
 // Open vSwitch reports a flow in the bytes that it was written in, so an agent that encodes it otherwise rewrites it.
 func TestOpenFlowEncodingOfReleasedFlowsIsUnchanged(t *testing.T) {
-	var lines []string
-	for _, current := range pipeline.New().Compile(slices.Values(computeGoldenView(t, intent.FeatureVersion4))) {
-		encoded := openflow.EncodeRule(current.Expand())
-		lines = append(lines, fmt.Sprintf("%d %d %x %x", encoded.Table, encoded.Priority, encoded.Match, encoded.Instructions))
+	for _, featureVersion := range []uint32{intent.FeatureVersion4, intent.FeatureVersion5} {
+		var lines []string
+		for _, current := range pipeline.New().Compile(slices.Values(computeGoldenView(t, featureVersion))) {
+			encoded := openflow.EncodeRule(current.Expand())
+			lines = append(lines, fmt.Sprintf("%d %d %x %x", encoded.Table, encoded.Priority, encoded.Match, encoded.Instructions))
+		}
+		slices.Sort(lines)
+		requireGoldenFile(t, fmt.Sprintf("openflow-%d.golden", featureVersion), []string{fmt.Sprintf("sha256=%x", sha256.Sum256([]byte(strings.Join(lines, "\n"))))})
 	}
-	slices.Sort(lines)
-	requireGoldenFile(t, "openflow-4.golden", []string{fmt.Sprintf("sha256=%x", sha256.Sum256([]byte(strings.Join(lines, "\n"))))})
 }
 
 func TestRaiseTo5ChangesOnlyEntriesOfProviderNetworks(t *testing.T) {

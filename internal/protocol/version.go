@@ -15,7 +15,7 @@ const (
 
 // SupportedFeatureVersion is the highest feature version whose views this
 // release's agent compiles. It equals intent.SupportedFeatureVersion.
-const SupportedFeatureVersion uint32 = 5
+const SupportedFeatureVersion uint32 = 6
 
 // MaxHypervisorLength bounds Hello.hypervisor, in bytes. It equals intent.MaxNameLength.
 const MaxHypervisorLength = 255

@@ -152,7 +152,10 @@ func (c *derivation) addHypervisor(hypervisor *intent.Hypervisor) {
 		c.addEntry(root.Partition, entry.Host{TunnelIP: hypervisor.TunnelIP, HasServices: c.hasServices(), HasVersion4Flows: c.hasVersion4Flows()}.Encode())
 		c.addDependency(root.Partition, entry.TunnelPeersPartition)
 	}
-	if c.featureVersion >= intent.FeatureVersion5 {
+	switch {
+	case c.featureVersion >= intent.FeatureVersion6:
+		c.addEntry(root.Partition, entry.Version6Options.Encode())
+	case c.featureVersion == intent.FeatureVersion5:
 		c.addEntry(root.Partition, entry.Version5Options.Encode())
 	}
 	c.roots = append(c.roots, root)

@@ -13,7 +13,10 @@ import (
 
 // getOptions returns the entry.PipelineOptions of every view at featureVersion.
 func getOptions(featureVersion uint32) entry.PipelineOptions {
-	if featureVersion >= intent.FeatureVersion5 {
+	switch {
+	case featureVersion >= intent.FeatureVersion6:
+		return entry.Version6Options
+	case featureVersion == intent.FeatureVersion5:
 		return entry.Version5Options
 	}
 	return 0

@@ -21,8 +21,8 @@ func NewSampleTable() []flow.Flow {
 
 // NewConvertedSampleTable is NewSampleTable with all entry.PipelineOptions, and with the shapes that need them.
 func NewConvertedSampleTable() []flow.Flow {
-	flows := flow.GetRevision(entry.Version5Options).Convert(NewSampleTable(), 0)
-	flows = flow.AppendOptionStatic(flows, entry.Version5Options)
+	flows := flow.GetRevision(entry.Version6Options).Convert(NewSampleTable(), 0)
+	flows = flow.AppendOptionStatic(flows, entry.Version6Options)
 	for _, ip := range []entry.IPv6{{High: 0x20010db8 << 32}, {High: 0xfe80 << 48, Low: 1<<64 - 1}, {Low: 0x01020304}} {
 		host := entry.IPv6Prefix{IP: ip, Length: 128}
 		flows = append(flows,
