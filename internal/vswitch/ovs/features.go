@@ -18,6 +18,7 @@ var featureChecks = [][]hostCheck{
 	3: {(*Switch).checkMeters},
 	4: {},
 	5: {},
+	6: {},
 }
 
 // checkRoutes leaves the source address to the host's routes.
