@@ -273,7 +273,7 @@ func (b *tableBlock) decode(payload []byte, increments *mergedIncrements) {
 			b.firstKey, b.firstWrite = string(key), increments.tables[b.table].Search(key)
 			merger = increments.tables[b.table].NewMerger(b.firstWrite)
 		}
-		if !isFirst && bytes.Compare(lastKey, key) >= 0 || len(key) > pagetree.MaxKeyLength || len(value) > pagetree.MaxValueLength {
+		if !isFirst && bytes.Compare(lastKey, key) >= 0 || len(key) > pagetree.MaxKeyLength {
 			d.setMalformed()
 			break
 		}

@@ -60,7 +60,7 @@ func decodeWrite(data []byte) (key, value []byte, isDeletion bool, size int) {
 	keyLength, keyLengthSize := binary.Uvarint(data)
 	valueField, valueFieldSize := binary.Uvarint(data[max(keyLengthSize, 0):])
 	start, valueLength := keyLengthSize+valueFieldSize, max(valueField, 1)-1
-	if keyLengthSize <= 0 || valueFieldSize <= 0 || keyLength > MaxKeyLength || valueLength > MaxValueLength || start+int(keyLength+valueLength) > len(data) {
+	if keyLengthSize <= 0 || valueFieldSize <= 0 || keyLength > MaxKeyLength || valueLength > uint64(len(data)) || start+int(keyLength+valueLength) > len(data) {
 		return nil, nil, false, 0
 	}
 	return data[start:][:keyLength], data[start+int(keyLength):][:valueLength], valueField == 0, start + int(keyLength+valueLength)

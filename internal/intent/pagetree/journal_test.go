@@ -31,8 +31,9 @@ func TestTakeWritesReportsWritesThatItLacks(t *testing.T) {
 	require.False(t, isComplete(), "the tree was emptied")
 	require.True(t, isComplete())
 
-	for range maxJournalBytes/MaxValueLength + 1 {
-		tree.Put([]byte("a"), make([]byte, MaxValueLength))
+	const valueLength = 1 << 19
+	for range maxJournalBytes/valueLength + 1 {
+		tree.Put([]byte("a"), make([]byte, valueLength))
 	}
 	require.False(t, isComplete(), "the writes exceed maxJournalBytes")
 }

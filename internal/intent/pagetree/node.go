@@ -107,8 +107,9 @@ func (n *node) insertOrSplit(index int, key, value []byte, child *node) (right *
 	target := n
 	if count := len(n.slots); !n.hasRoom(len(key) + len(value)) {
 		// Splitting at the end leaves full pages behind ascending insertions.
-		splitIndex := count
-		if index < count {
+		// An item above pageSize becomes the last of its node, so its length is in no offset.
+		splitIndex := index
+		if index < count && len(key)+len(value) <= pageSize {
 			splitIndex = count / 2
 		}
 		right = n.copyItems(n.owner, splitIndex)

@@ -13,12 +13,8 @@ import (
 	"sync/atomic"
 )
 
-// Size limits of one item, which keep every offset and key length within the
-// low half of a slot. Callers must respect them.
-const (
-	MaxKeyLength   = 1<<keyLengthBits - 1
-	MaxValueLength = 1 << 19
-)
+// MaxKeyLength is the greatest length that a slot can state. A value may have any length.
+const MaxKeyLength = 1<<keyLengthBits - 1
 
 // Tree is an ordered map. The zero value is empty. A Tree may be copied, or read
 // concurrently, only between a call of Freeze and the next modification.
@@ -92,8 +88,11 @@ func (t *Tree) GetFirst() (key, value []byte, found bool) {
 }
 
 // Put sets the value of key and returns the previous one, which is valid until
-// t is modified again. Neither argument may refer to memory of t.
+// t is modified again. Neither argument may refer to memory of t. It panics, before any write, if key exceeds MaxKeyLength.
 func (t *Tree) Put(key, value []byte) (previous []byte, found bool) {
+	if len(key) > MaxKeyLength {
+		panic("pagetree: the key exceeds MaxKeyLength")
+	}
 	t.recordWrite(key, value, 1+len(value))
 	count := t.count
 	if leaf, index, found := t.hints.findHinted(key); leaf != nil && (leaf.hasRoom(len(key)+len(value)) || found && len(leaf.getValue(index)) == len(value)) {
@@ -156,6 +155,9 @@ func (t *Tree) deleteInLeaf(leaf *node, index int) {
 
 // Delete removes key and returns its value, which is valid until t is modified again.
 func (t *Tree) Delete(key []byte) (previous []byte, found bool) {
+	if len(key) > MaxKeyLength {
+		return nil, false
+	}
 	t.recordWrite(key, nil, 0)
 	// Only a descent can merge a leaf that becomes small.
 	if leaf, index, found := t.hints.findHinted(key); found && len(leaf.data)-len(key)-len(leaf.getValue(index)) >= mergeSize {

@@ -171,3 +171,38 @@ func TestWritesAfterUnshareCopyNoPages(t *testing.T) {
 		}
 	}), 3.0)
 }
+
+// A slot has 23 bits for an offset, and the values of one page here add up to many times that.
+func TestValuesOfAnyLengthAreKeptAmongSmallOnes(t *testing.T) {
+	for seed := range uint64(3) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var tree pagetree.Tree
+		expected := map[string]string{}
+		put := func(index, length int) {
+			key := fmt.Sprintf("%03d", index)
+			expected[key] = strings.Repeat(key[2:], length)
+			tree.Put([]byte(key), []byte(expected[key]))
+		}
+		for index := range 300 {
+			put(index, 1)
+		}
+		for range 60 {
+			put(100+random.IntN(12), []int{1, 3000, 1 << 20, 9 << 20}[random.IntN(4)])
+			if key := fmt.Sprint(100 + random.IntN(24)); random.IntN(2) == 0 {
+				delete(expected, key)
+				tree.Delete([]byte(key))
+			}
+			requireContent(t, &tree, expected, "1")
+		}
+	}
+}
+
+func TestPutRefusesAKeyThatNoReaderAccepts(t *testing.T) {
+	var tree pagetree.Tree
+	tree.TakeWrites()
+	require.Panics(t, func() { tree.Put(make([]byte, pagetree.MaxKeyLength+1), nil) })
+	tree.Delete(make([]byte, pagetree.MaxKeyLength+1))
+	encoded, isComplete := tree.TakeWrites()
+	require.True(t, isComplete)
+	require.Empty(t, encoded)
+}
