@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"fmt"
 	"io"
 	"time"
 
@@ -109,10 +111,37 @@ func (a *applier) restoreFirstState(machine IncrementalMachine, point restorePoi
 		restore = startRestore(machine, a.directory.checkpoints, point)
 		<-restore.done
 	}
-	if restore.err == nil {
+	switch {
+	case restore.err == nil:
 		restore.install()
+	case len(point.increments) > 0:
+		a.config.Logger.Warn("cannot load the increments; the log is replayed instead", "error", restore.err)
+		return a.replayWithoutIncrements(point)
 	}
 	return restore.checkpointSize, restore.err
+}
+
+// replayWithoutIncrements reaches the state of point from its checkpoint and the log, and removes the increments.
+func (a *applier) replayWithoutIncrements(point restorePoint) (checkpointSize int64, err error) {
+	if checkpointSize, err = a.restoreCheckpoint(point.checkpointIndex); err != nil {
+		return 0, err
+	}
+	if err := a.directory.checkpoints.RetainIncrements(nil); err != nil {
+		a.config.Logger.Error("cannot remove an obsolete increment", "error", err)
+	}
+	for next := point.checkpointIndex + 1; next <= point.index; {
+		entries, err := a.directory.log.ReadEntries(next, point.index+1, maxMergedTaskBytes)
+		if err = cmp.Or(err, a.ctx.Err()); err != nil {
+			return 0, fmt.Errorf("replay entry %d: %w", next, err)
+		}
+		a.config.StateMachine.Apply(appendDecodedEntries(nil, entries))
+		next += uint64(len(entries))
+	}
+	return checkpointSize, nil
+}
+
+func (a *applier) restoreCheckpoint(index uint64) (checkpointSize int64, err error) {
+	return a.directory.checkpoints.Read(index, func(payload io.Reader) error { return a.config.StateMachine.Restore(index, payload) })
 }
 
 // restoreState loads the state at index, which is that of a checkpoint or the replica.Disk.IncrementIndex of the start.
@@ -124,7 +153,7 @@ func (a *applier) restoreState(index uint64) (checkpointSize int64, err error) {
 	} else {
 		a.directory.takeEarlyRestore()
 		point = restorePoint{checkpointIndex: index}
-		checkpointSize, err = a.directory.checkpoints.Read(index, func(payload io.Reader) error { return a.config.StateMachine.Restore(index, payload) })
+		checkpointSize, err = a.restoreCheckpoint(index)
 	}
 	if err == nil && checkpointSize > 0 {
 		a.config.Logger.Info("restored a checkpoint", "index", point.checkpointIndex, "increments", len(point.increments), "last_index", index, "duration", time.Since(startedAt))

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"encoding/gob"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -28,6 +29,8 @@ type incrementalList struct {
 	// restoredIncrementCount and appliedCount count from the start. listMachine.mutex guards them.
 	restoredIncrementCount, appliedCount int
 	preparationCount                     atomic.Int32
+	// refusesIncrements plays a decoder that fails although the checksums are right.
+	refusesIncrements bool
 }
 
 func (m *incrementalList) Apply(entries []Entry) [][]byte {
@@ -52,7 +55,9 @@ func (m *incrementalList) Restore(index uint64, reader io.Reader) error {
 }
 
 func (m *incrementalList) PrepareRestore(index uint64, reader io.Reader, increments [][]byte) (install func(), err error) {
-	m.preparationCount.Add(1)
+	if m.preparationCount.Add(1); m.refusesIncrements && len(increments) > 0 {
+		return nil, errors.New("an increment is malformed")
+	}
 	payload, err := io.ReadAll(reader)
 	return func() { assert.NoError(m.t, m.restoreIncrements(index, bytes.NewReader(payload), increments)) }, err
 }
@@ -136,6 +141,28 @@ func TestRestartReplaysOnlyTheLogAfterTheIntactIncrements(t *testing.T) {
 	require.Less(t, countAfterDamage, incrementCount)
 	require.Positive(t, countAfterDamage)
 	require.Greater(t, replayedAfterDamage, replayedCount)
+}
+
+func TestIncrementThatDoesNotDecodeIsReplacedByTheLog(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	c, member := newClusterWithIncrements(t, true)
+	expected := member.machine.getCommands()
+	machine := &incrementalList{listMachine: &listMachine{t: t, lastIndex: 1}, storedCount: -1, refusesIncrements: true}
+	member.config.StateMachine = machine
+	member.start()
+	member.machine = machine.listMachine
+	c.checkConvergence()
+	require.Equal(t, expected, machine.getCommands())
+
+	// The increments that it writes later must not be taken for successors of the checkpoint.
+	c.propose(member, 50)
+	expected = machine.getCommands()
+	member.stop()
+	restarted := startIncremental(member)
+	c.checkConvergence()
+	require.Equal(t, expected, restarted.getCommands())
 }
 
 func TestIncrementsBeyondTheLogAreRemoved(t *testing.T) {
