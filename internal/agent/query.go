@@ -108,8 +108,10 @@ func (t *table) releaseHold() {
 	}
 }
 
-// retainWholeInput requires mutex. The file may lack the first frames of the next delta, so that is saved as a whole input too.
+// retainWholeInput requires mutex. It replaces the file, which may have another input.
+// The file may lack the first frames of the next delta, so that is saved as a whole input too.
 func (t *table) retainWholeInput() {
+	t.retained.close()
 	t.retained.save(t.input, &reconcile.Change{})
 	t.retained.close()
 }

@@ -3,8 +3,10 @@ package agent
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -30,6 +32,8 @@ type frameSource struct {
 	isWide  bool
 	records map[uint64]entry.Record
 	version uint64
+	// clusterSuffix distinguishes the incarnations.
+	clusterSuffix string
 }
 
 var testPartition = entry.NewPartitionID(entry.PartitionNetwork, 1)
@@ -47,7 +51,7 @@ func (f *frameSource) encodeChange() (frames []byte, summary entry.Summary) {
 		f.records[key] = entry.Record{Partition: testPartition, Entry: put}
 	}
 	for _, record := range f.records {
-		summary.Add(entry.NewSeed("cluster").Summarize(record))
+		summary.Add(entry.NewSeed("cluster" + f.clusterSuffix).Summarize(record))
 	}
 	return appendAllBlocks(nil, encoder.Finish()), summary
 }
@@ -55,7 +59,7 @@ func (f *frameSource) encodeChange() (frames []byte, summary entry.Summary) {
 // encodeSnapshot returns a patch in a new epoch.
 func (f *frameSource) encodeSnapshot() []byte {
 	blocks, summary := f.encodeChange()
-	begin := &protocol.SnapshotBegin{Cluster: "cluster", Hypervisor: "hv-0", Epoch: f.version}
+	begin := &protocol.SnapshotBegin{Cluster: "cluster" + f.clusterSuffix, Hypervisor: "hv-0", Epoch: f.version}
 	return protocol.AppendSnapshotEnd(append(protocol.AppendMessage(nil, begin), blocks...), begin, f.version, 0, summary)
 }
 
@@ -130,6 +134,45 @@ func TestEveryPrefixOfTheRetainedFileLoadsAVersionThatWasVerified(t *testing.T) 
 	restarted := openTestTable(t, directory)
 	require.NoError(t, receiveFrames(restarted, slices.Concat(source.encodeSnapshot(), source.encodeDelta())))
 	require.ElementsMatch(t, source.listRecords(), slices.Collect(openTestTable(t, directory).input.All()))
+}
+
+func TestRetainedFileEqualsTheInputAfterEveryStep(t *testing.T) {
+	for seed := range uint64(20) {
+		random, directory := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+		source := &frameSource{records: map[uint64]entry.Record{}, isWide: seed%2 == 0}
+		saving := openTestTable(t, directory)
+		require.NoError(t, receiveFrames(saving, source.encodeSnapshot()))
+		for step := range 40 {
+			action := []string{"delta", "failover", "adoption", "reclaim within a delta", "restart"}[random.IntN(5)]
+			switch action {
+			case "delta":
+				require.NoError(t, receiveFrames(saving, source.encodeDelta()))
+			case "failover":
+				saving.detach()
+				require.NoError(t, receiveFrames(saving, source.encodeSnapshot()))
+			case "adoption":
+				saving.detach()
+				source = &frameSource{records: map[uint64]entry.Record{}, isWide: source.isWide, clusterSuffix: fmt.Sprint(step), version: random.Uint64N(50)}
+				saving.prepareSnapshot(&protocol.SnapshotBegin{Cluster: "cluster" + source.clusterSuffix, Hypervisor: "hv-0", Epoch: source.version + 1})
+				require.NoError(t, receiveFrames(saving, source.encodeSnapshot()))
+				_, err := saving.adopt(1)
+				require.NoError(t, err)
+			case "reclaim within a delta":
+				blocks, summary := source.encodeChange()
+				require.NoError(t, receiveFrames(saving, blocks))
+				saving.retainWholeInput()
+				require.NoError(t, receiveFrames(saving, protocol.AppendDelta(nil, source.version-1, source.version, 0, summary)))
+			case "restart":
+				saving.retained.close()
+				saving = openTestTable(t, directory)
+				require.NoError(t, receiveFrames(saving, source.encodeSnapshot()))
+			}
+			loaded, err := StartInputLoader(directory).finishLoading(new(resumption))
+			require.NoError(t, err, "seed %d, step %d: %s", seed, step, action)
+			require.Equal(t, saving.input.GetFence(), loaded.GetFence(), "seed %d, step %d: %s", seed, step, action)
+			require.ElementsMatch(t, source.listRecords(), slices.Collect(loaded.All()), "seed %d, step %d: %s", seed, step, action)
+		}
+	}
 }
 
 func TestSnapshotsThatDependOnEarlierFramesAreRetained(t *testing.T) {
