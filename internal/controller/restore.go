@@ -17,12 +17,8 @@ import (
 // of the backup. It therefore differs from the ID that the agents have pinned,
 // and members that were restored from different backups do not form a cluster.
 func Restore(dataDirectory string, options consensus.CreateOptions, file []byte) (clusterID string, header backup.Header, err error) {
-	header, checkpoint, err := backup.Open(file)
-	if err != nil {
-		return "", header, err
-	}
 	// Decoding it now rejects the backup of a later release before the directory is written.
-	state, err := intent.ReadCheckpoint(checkpoint)
+	header, state, err := backup.Read(file)
 	if err != nil {
 		return "", header, err
 	}

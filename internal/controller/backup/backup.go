@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzip"
+
+	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
 const (
@@ -77,4 +79,14 @@ func Open(file []byte) (Header, io.Reader, error) {
 		return Header{}, nil, fmt.Errorf("decompress backup: %w", err)
 	}
 	return header, bufio.NewReader(checkpoint), nil
+}
+
+// Read returns the header and the intent of file.
+func Read(file []byte) (Header, *intent.State, error) {
+	header, checkpoint, err := Open(file)
+	if err != nil {
+		return header, nil, err
+	}
+	state, err := intent.ReadCheckpoint(checkpoint)
+	return header, state, err
 }
