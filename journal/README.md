@@ -147,6 +147,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [`member remove` skipped its check in a star](removal-without-a-check.md)
 - [`member replace` refused non-voters and accepted a mistyped name](replacement-roles.md)
 - [`restore` made a revoked identity a voter](restore-with-revoked-member.md)
+- [A guest drove the BFD session of its interface mark](guest-drives-interface-mark.md)
 - [Single packets that a shared miss meter drops](shared-miss-meters.md)
 - [`status` hid the surviving disk](status-of-an-empty-disk.md)
 - [Tests with real packets failed when a process stalled](stalls-in-packet-tests.md)
