@@ -17,3 +17,8 @@ func (s *State) MeasureLastViewChanges() (added, removed, bound int) {
 	added, removed, _ = t.measureViewChanges()
 	return added, removed, t.boundViewChanges()
 }
+
+// OverrideBudget sets a budget to any limit. It modifies the settings in place, so that no speculation notices it.
+func (s *State) OverrideBudget(name string, limit int) {
+	s.current.settings.applyQuotaChange(&QuotaSetting{Name: name, Limit: new(uint64(limit))})
+}

@@ -1,28 +1,41 @@
 package intent
 
-import holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+import (
+	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/intent/pagetree"
+)
 
 // tableSet is a bit set of tableID.
 type tableSet uint64
 
 var _ = tableSet(1 << (tableLimit - 1)) // Every table has a bit.
 
-// Footprint covers all that a successful transaction without hypervisor
-// operations reads or writes, except the settings and tableSlots:
-//
-//   - the resources that it names, whether they exist or not;
-//   - its tenants, to which every target, index scope and usage that it uses belongs;
-//   - the hypervisors, the number tables from which it allocates, and tableProviders if it writes that.
-//
-// It is immutable.
+// Footprint is what one execution of a transaction depends on, apart from the settings and its version. It is immutable.
 type Footprint struct {
-	// Only the keys of the maps matter.
+	// reads is filled by the tables themselves, and includes the written keys.
+	reads [tableLimit]pagetree.ReadSet
+	// names and tenants are those of the changes, and serve only PredictConflict. Only their keys matter.
 	names   map[resourceName]int
 	tenants map[uint32]int
-	tables  tableSet
 }
 
-// hasResource reports whether a change from or to form, which may be nil, conflicts with f.
+// executeWithFootprint is execute for a transaction on a fork that no other goroutine reads.
+func (t *transaction) executeWithFootprint() (*Footprint, Cost, *Error) {
+	footprint := new(Footprint)
+	for table := range t.tables {
+		t.tables[table].RecordReads(&footprint.reads[table])
+	}
+	err := t.execute()
+	cost := t.getCost(err == nil)
+	for table := range t.tables {
+		t.tables[table].RecordReads(nil)
+		footprint.reads[table].Seal()
+	}
+	footprint.names, footprint.tenants = t.lastIndexes, t.tenantIndexes
+	return footprint, cost, err
+}
+
+// hasResource reports whether form, which may be nil, has a name or a tenant of f.
 func (f *Footprint) hasResource(form Resource) bool {
 	if form == nil {
 		return false

@@ -7,8 +7,6 @@ import (
 
 // link is a reference by ID to a resource of any kind, also a router or a port. Those change too often, and have
 // references of their own, so they cannot be targets that are resolved ahead of execution. A link is checked in the end state.
-//
-// A Footprint covers a link only if it sharesTenant, or if its updateTarget rewrites the target.
 type link struct {
 	// field names the link in errors.
 	field  string

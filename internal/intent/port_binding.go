@@ -51,15 +51,6 @@ func (p *Port) hasEqualHypervisors(other *Port) bool {
 	return p.Hypervisor == other.Hypervisor && p.Target.Hypervisor == other.Target.Hypervisor
 }
 
-// scanMigrationHypervisors iterates over the hypervisors of the forms of c that have a migration target.
-func (c Change) scanMigrationHypervisors(yield func(uint32) bool) {
-	for _, form := range [...]Resource{c.Old, c.New} {
-		if port, isPort := form.(*Port); isPort && port.Target.Hypervisor != 0 && (!yield(port.Hypervisor) || !yield(port.Target.Hypervisor)) {
-			return
-		}
-	}
-}
-
 func (p *parser) checkMigrationTarget(source *holdfastv1.Port) {
 	if source.MigrationTarget == "" {
 		return
@@ -140,9 +131,9 @@ func (c Change) mayRenewSlot() bool {
 	return getHypervisor(old) != 0 && getHypervisor(old) == getHypervisor(port) && old.Tenant != port.Tenant
 }
 
+// hasMigration reports whether a form of c has a migration target.
 func (c Change) hasMigration() bool {
-	for range c.scanMigrationHypervisors {
-		return true
-	}
-	return false
+	old, _ := c.Old.(*Port)
+	port, _ := c.New.(*Port)
+	return old != nil && old.Target.Hypervisor != 0 || port != nil && port.Target.Hypervisor != 0
 }

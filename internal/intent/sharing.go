@@ -131,7 +131,7 @@ func isSharing(form Resource) bool {
 	return false
 }
 
-// affectsOtherTenants reports whether the usage of the transaction's tenants bounds neither what it reads nor what it does to the views.
+// affectsOtherTenants reports whether the usage of the transaction's tenants does not bound what it does to the views.
 func (t *transaction) affectsOtherTenants() bool {
 	return slices.ContainsFunc(t.tenantChanges, func(change tenantChange) bool { return change.before.Shares+change.after.Shares > 0 })
 }

@@ -1,20 +1,21 @@
 package intent
 
 import (
+	"iter"
 	"maps"
 	"slices"
 )
 
 const (
-	// maxConcurrentChanges bounds the changes that a running Speculation has yet to be checked against.
-	maxConcurrentChanges = 2 * MaxOperations
+	// maxUncheckedKeyBytes bounds the written keys that a running Speculation has yet to be checked against.
+	maxUncheckedKeyBytes = 16 << 20
 	// maxRetainedSpeculationCount bounds the memory of finished speculations, each of which has up to 60 MiB.
 	maxRetainedSpeculationCount = 4
 )
 
 // Speculation executes the transaction of an upload on a fork, while the state
 // applies other entries. Its CommitUpload then only installs the writes, unless
-// one of those entries has changed something in the transaction's Footprint.
+// one of those entries has written a key in the transaction's Footprint.
 type Speculation struct {
 	uploadIndex   uint64
 	base          *Snapshot
@@ -36,10 +37,9 @@ type Speculation struct {
 	// The following fields belong to the State's goroutine.
 	isFinished, isObsolete bool
 	obsolete               chan struct{}
-	// uncheckedChanges and writtenTables are from the transactions after base.
-	uncheckedChanges []Change
-	writtenTables    tableSet
-	// changedHypervisors has the numbers of those whose slots these transactions have changed.
+	// uncheckedKeys has the table and the key of each write of the transactions after base.
+	uncheckedKeys encoder
+	// changedHypervisors has the numbers of those where both the plan and these transactions change slots.
 	changedHypervisors map[uint32]bool
 }
 
@@ -103,13 +103,10 @@ func (p *Speculation) Run(derive func([]Change) any) {
 	fork.current.version = pendingVersion
 	t := &fork.transaction
 	_ = t.begin(&fork.current, p.takePrepared()) // isExecutable excludes an error.
-	p.rejection = t.execute()
-	p.cost = t.getCost(p.rejection == nil)
-	// The ports of a hypervisor belong to any tenants, so such a transaction has no Footprint. Nor has one of a tenant that shares.
-	// A plan cannot allocate the slots of a migrating port or of a gateway again, nor repeat renewSlots.
-	if p.rejection == nil && len(t.byKind[KindHypervisor]) == 0 && !t.affectsOtherTenants() && !slices.ContainsFunc(t.changes, Change.hasMigration) && !slices.ContainsFunc(t.changes, Change.hasGateway) &&
-		(t.GetFeatureVersion() < FeatureVersion4 || !slices.ContainsFunc(t.changes, Change.mayRenewSlot)) {
-		p.plan = newWritePlan(t, p.base)
+	var footprint *Footprint
+	footprint, p.cost, p.rejection = t.executeWithFootprint()
+	if p.rejection == nil && t.canBePlanned() {
+		p.plan = newWritePlan(t, p.base, footprint)
 		if derive != nil && len(p.plan.createdPorts) < len(p.plan.changes)/4 {
 			p.plan.derived = derive(p.plan.changes)
 		}
@@ -120,7 +117,7 @@ func (p *Speculation) Run(derive func([]Change) any) {
 func (s *State) FinishSpeculation(speculation *Speculation) {
 	s.ReleaseSnapshot()
 	speculation.base, speculation.isFinished = nil, true
-	speculation.checkConcurrentChanges()
+	speculation.checkConcurrentWrites()
 }
 
 func (p *Speculation) prepareCommand() {
@@ -160,54 +157,40 @@ func (p *Speculation) Obsolete() <-chan struct{} { return p.obsolete }
 
 func (p *Speculation) markObsolete() {
 	if !p.isObsolete {
-		p.isObsolete, p.uncheckedChanges = true, nil
+		p.isObsolete, p.uncheckedKeys = true, encoder{}
 		close(p.obsolete)
 	}
 }
 
-// recordConcurrentChanges follows every transaction that is applied while there are speculations.
-func (s *State) recordConcurrentChanges(changes []Change, writtenTables tableSet) {
+// recordConcurrentWrites follows every transaction that is applied while there are speculations.
+func (s *State) recordConcurrentWrites(writtenKeys iter.Seq2[tableID, []byte]) {
 	for _, speculation := range s.speculations {
 		if speculation.isObsolete {
 			continue
 		}
-		speculation.uncheckedChanges = append(speculation.uncheckedChanges, changes...)
-		speculation.writtenTables |= writtenTables
+		for table, key := range writtenKeys {
+			speculation.uncheckedKeys.writeCount(int(table))
+			speculation.uncheckedKeys.writeBytes(key)
+		}
 		if speculation.isFinished {
-			speculation.checkConcurrentChanges()
-		} else if len(speculation.uncheckedChanges) > maxConcurrentChanges {
+			speculation.checkConcurrentWrites()
+		} else if len(speculation.uncheckedKeys.buffer) > maxUncheckedKeyBytes {
 			speculation.markObsolete()
 		}
 	}
 }
 
-// checkConcurrentChanges follows Run.
-func (p *Speculation) checkConcurrentChanges() {
-	changes, footprint := p.uncheckedChanges, p.GetFootprint()
-	p.uncheckedChanges = nil
-	if footprint == nil {
-		return
-	}
-	if p.writtenTables&footprint.tables != 0 {
-		p.markObsolete()
-		return
-	}
-	for _, change := range changes {
-		if footprint.hasResource(change.Old) || footprint.hasResource(change.New) {
+// checkConcurrentWrites follows Run.
+func (p *Speculation) checkConcurrentWrites() {
+	keys := decoder{remaining: p.uncheckedKeys.buffer}
+	p.uncheckedKeys.reset()
+	for p.plan != nil && len(keys.remaining) > 0 {
+		table, key := tableID(keys.readVarint()), keys.readBytes()
+		if hypervisor := (&decoder{remaining: key}).readFixed(); table == tableSlots && p.plan.slotChanges[hypervisor] != nil {
+			p.changedHypervisors[hypervisor] = true
+		} else if p.plan.footprint.reads[table].Contains(key) {
 			p.markObsolete()
 			return
-		}
-		if old, bound := change.findSlotChange(); old != nil || bound != nil {
-			p.changedHypervisors[getHypervisor(old)], p.changedHypervisors[getHypervisor(bound)] = true, true
-		}
-		if change.mayRenewSlot() {
-			p.changedHypervisors[change.Old.(*Port).Hypervisor] = true
-		}
-		for hypervisor := range change.scanMigrationHypervisors {
-			p.changedHypervisors[hypervisor] = true
-		}
-		for _, candidate := range slices.Concat(getGateway(change.Old).ListCandidates(), getGateway(change.New).ListCandidates()) {
-			p.changedHypervisors[candidate.Hypervisor] = true
 		}
 	}
 }

@@ -234,7 +234,7 @@ func (s *State) executeTransaction() ([]Change, *Error) {
 		return nil, err
 	}
 	if len(s.speculations) > 0 {
-		s.recordConcurrentChanges(t.changes, t.findWrittenTables())
+		s.recordConcurrentWrites(t.scanWrittenKeys())
 	}
 	return s.current.setFeatureVersion(t.changes), nil
 }

@@ -24,7 +24,7 @@ const maxReusedUndoBytes = 8 << 20
 // Only steps 2 and 4 scan the indexes. A request that writes no target has
 // neither, so its step 1 leaves the keys that step 5 would put back.
 //
-// A step may read only what Footprint covers, or a Speculation would miss a conflict.
+// A step may depend only on the tables and the settings, or a Speculation would miss a conflict.
 type transaction struct {
 	*Snapshot
 	prepared   *Prepared

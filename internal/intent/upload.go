@@ -166,7 +166,7 @@ func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *Commi
 		speculation.prepareCommand()
 	} else {
 		<-speculation.done
-		speculation.checkConcurrentChanges()
+		speculation.checkConcurrentWrites()
 	}
 	if speculation.decodeErr != nil {
 		return Outcome{Fatal: fmt.Errorf("log entry %d: upload %d: %w", index, commit.UploadIndex, speculation.decodeErr)}
@@ -188,7 +188,8 @@ func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *Commi
 		outcome.Speculated = s.installPlan(plan, speculation.changedHypervisors)
 		if outcome.Speculated != nil {
 			outcome.Changes = plan.changes
-			s.recordConcurrentChanges(plan.changes, plan.writtenTables)
+			s.recordConcurrentWrites(plan.scanWrittenKeys)
+			s.recordConcurrentWrites(s.transaction.scanWrittenKeys()) // The slots that were allocated again.
 			return nil
 		}
 		_ = s.transaction.begin(&s.current, speculation.takePrepared()) // isExecutable excludes an error.

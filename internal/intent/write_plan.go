@@ -19,8 +19,7 @@ type writePlan struct {
 	settings  *Settings
 	changes   []Change
 	// writes are in the order of their keys.
-	writes        [tableLimit][]plannedWrite
-	writtenTables tableSet
+	writes [tableLimit][]plannedWrite
 	// slotChanges is indexed by hypervisor number.
 	slotChanges map[uint32]*slotChanges
 	// createdPorts get their Number from the index of the CommitUpload.
@@ -73,28 +72,33 @@ func (t *transaction) scanWrittenKeys() iter.Seq2[tableID, []byte] {
 	}
 }
 
-func (t *transaction) findWrittenTables() (tables tableSet) {
-	for table := range t.scanWrittenKeys() {
-		tables |= 1 << table
+func (p *writePlan) scanWrittenKeys(yield func(tableID, []byte) bool) {
+	for table, writes := range p.writes {
+		for _, write := range writes {
+			if !yield(tableID(table), write.key) {
+				return
+			}
+		}
 	}
-	return tables
+}
+
+// canBePlanned reports whether installPlan can repeat all that depends on the slots and on the version. It cannot
+// for the ports of a changed hypervisor, for a migrating port and for a gateway, nor repeat renewSlots.
+func (t *transaction) canBePlanned() bool {
+	return len(t.byKind[KindHypervisor]) == 0 && !slices.ContainsFunc(t.changes, func(change Change) bool {
+		return change.hasMigration() || change.hasGateway() || t.GetFeatureVersion() >= FeatureVersion4 && change.mayRenewSlot()
+	})
 }
 
 // newWritePlan consumes t, which has succeeded on a fork of base. The plan refers to no page of either.
-func newWritePlan(t *transaction, base *Snapshot) *writePlan {
+func newWritePlan(t *transaction, base *Snapshot, footprint *Footprint) *writePlan {
 	plan := &writePlan{
-		footprint: &Footprint{names: t.lastIndexes, tenants: t.tenantIndexes, tables: 1 << tableHypervisors},
-		settings:  t.settings, changes: t.setFeatureVersion(t.changes), slotChanges: map[uint32]*slotChanges{},
+		footprint: footprint, settings: t.settings, changes: t.setFeatureVersion(t.changes), slotChanges: map[uint32]*slotChanges{},
 	}
 	var keys [tableLimit][][]byte
-	cursorKey := newPairKey(0, 0)
 	for table, key := range t.scanWrittenKeys() {
-		plan.writtenTables |= 1 << table
 		if kinds.resourceTables&(1<<table) == 0 {
 			keys[table] = append(keys[table], key)
-		}
-		if table == tableProviders || bytes.Equal(key, cursorKey) && slices.Contains(kinds.numberTables, table) {
-			plan.footprint.tables |= 1 << table
 		}
 	}
 	for table := range keys {
@@ -151,11 +155,9 @@ func (p *writePlan) listRevisions(changedHypervisors map[uint32]bool) *Speculate
 	}
 	speculated.Revised = p.createdPorts
 	for hypervisor := range changedHypervisors {
-		if changes := p.slotChanges[hypervisor]; changes != nil {
-			for _, change := range changes.bound {
-				if change.Old != nil {
-					speculated.Revised = append(speculated.Revised, change)
-				}
+		for _, change := range p.slotChanges[hypervisor].bound {
+			if change.Old != nil {
+				speculated.Revised = append(speculated.Revised, change)
 			}
 		}
 	}
@@ -177,7 +179,7 @@ func (s *State) installPlan(plan *writePlan, changedHypervisors map[uint32]bool)
 	_ = t.begin(&s.current, new(Prepared)) // It has no error.
 	// The slots of two hypervisors are independent, so the map's order does not matter.
 	for hypervisor := range changedHypervisors {
-		if changes := plan.slotChanges[hypervisor]; changes != nil && !t.reallocateSlots(hypervisor, changes) {
+		if !t.reallocateSlots(hypervisor, plan.slotChanges[hypervisor]) {
 			t.rollBack()
 			return nil
 		}

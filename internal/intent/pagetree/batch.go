@@ -23,6 +23,7 @@ type lookup struct {
 	// node is nil for an empty tree, and otherwise the leaf after Descend.
 	node             *node
 	hints            *hintTable
+	reads            *ReadSet
 	child            **node
 	keyStart, keyEnd int
 	access           Access
@@ -46,7 +47,7 @@ func (b *Batch) Reset() {
 
 // Add appends the lookup of key in tree, which must not be modified until the last use of its result.
 func (b *Batch) Add(tree *Tree, key []byte, access Access) {
-	b.lookups = append(b.lookups, lookup{access: access, node: tree.root, hints: tree.hints, keyStart: len(b.keys), keyEnd: len(b.keys) + len(key)})
+	b.lookups = append(b.lookups, lookup{access: access, node: tree.root, hints: tree.hints, reads: tree.reads, keyStart: len(b.keys), keyEnd: len(b.keys) + len(key)})
 	b.keys = append(b.keys, key...)
 }
 
@@ -101,6 +102,7 @@ func (b *Batch) descendLevel(active []*lookup) []*lookup {
 // Get returns the result of the lookup at index, as Tree.Get does. Descend must precede it.
 func (b *Batch) Get(index int) (value []byte, found bool) {
 	current := &b.lookups[index]
+	current.reads.addKey(b.getKey(current))
 	if current.node == nil {
 		return nil, false
 	}

@@ -11,6 +11,7 @@ const subtreesPerPart = 8
 // AscendParts divides Ascend(nil) into at most maxPartCount consecutive parts of similar
 // length, which different goroutines may iterate over. t must not be modified meanwhile.
 func (t *Tree) AscendParts(maxPartCount int) (parts []iter.Seq2[[]byte, []byte]) {
+	t.reads.addPrefix(nil)
 	if t.root == nil {
 		return nil
 	}

@@ -30,12 +30,17 @@ type Tree struct {
 	// writeCount counts the calls of Put and Delete. journal is nil until TakeWrites.
 	writeCount uint64
 	journal    *journal
+	// reads is nil until RecordReads.
+	reads *ReadSet
 }
 
 var lastOwner atomic.Uint64
 
 // Len returns the number of keys.
-func (t *Tree) Len() int { return t.count }
+func (t *Tree) Len() int {
+	t.reads.addPrefix(nil)
+	return t.count
+}
 
 // Freeze makes all current nodes immutable. Copies of t are then independent
 // of each other and may be used by different goroutines.
@@ -59,6 +64,7 @@ func (t *Tree) IsUnchangedSince(frozen *Tree) bool { return t.root == frozen.roo
 
 // Get returns the value of key, which is valid until t is modified.
 func (t *Tree) Get(key []byte) (value []byte, found bool) {
+	t.reads.addKey(key)
 	if leaf, index, found := t.hints.findHinted(key); leaf != nil {
 		if !found {
 			return nil, false
@@ -93,6 +99,7 @@ func (t *Tree) Put(key, value []byte) (previous []byte, found bool) {
 	if len(key) > MaxKeyLength {
 		panic("pagetree: the key exceeds MaxKeyLength")
 	}
+	t.reads.addKey(key)
 	t.recordWrite(key, value, 1+len(value))
 	count := t.count
 	if leaf, index, found := t.hints.findHinted(key); leaf != nil && (leaf.hasRoom(len(key)+len(value)) || found && len(leaf.getValue(index)) == len(value)) {
@@ -158,6 +165,7 @@ func (t *Tree) Delete(key []byte) (previous []byte, found bool) {
 	if len(key) > MaxKeyLength {
 		return nil, false
 	}
+	t.reads.addKey(key)
 	t.recordWrite(key, nil, 0)
 	// Only a descent can merge a leaf that becomes small.
 	if leaf, index, found := t.hints.findHinted(key); found && len(leaf.data)-len(key)-len(leaf.getValue(index)) >= mergeSize {
@@ -225,19 +233,32 @@ func (t *Tree) acquireNode(pointer **node) *node {
 // t must not be modified meanwhile.
 func (t *Tree) Ascend(start []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		if t.root != nil {
-			t.root.ascend(start, yield)
+		if t.reads == nil {
+			t.ascend(start, yield)
+			return
 		}
+		var finalKey []byte
+		t.ascend(start, func(key, value []byte) bool {
+			proceeds := yield(key, value)
+			if !proceeds {
+				finalKey = key
+			}
+			return proceeds
+		})
+		t.reads.addRange(start, finalKey)
 	}
 }
 
 // AscendPrefix is Ascend over the keys that start with prefix.
 func (t *Tree) AscendPrefix(prefix []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		for key, value := range t.Ascend(prefix) {
-			if !bytes.HasPrefix(key, prefix) || !yield(key, value) {
-				return
-			}
-		}
+		t.reads.addPrefix(prefix)
+		t.ascend(prefix, func(key, value []byte) bool { return bytes.HasPrefix(key, prefix) && yield(key, value) })
+	}
+}
+
+func (t *Tree) ascend(start []byte, yield func(key, value []byte) bool) {
+	if t.root != nil {
+		t.root.ascend(start, yield)
 	}
 }
