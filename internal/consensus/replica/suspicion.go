@@ -97,6 +97,7 @@ func (r *Replica) runDetector() time.Duration {
 	deadline := r.detector.Advance(r.realNow, r.measureProgress)
 	r.setSuspects(r.detector.GetSuspects())
 	r.replaceSuspectedLeader()
+	r.transferForMaskedFault()
 	return r.now + deadline - r.realNow
 }
 
@@ -221,6 +222,23 @@ func (r *Replica) replaceSuspectedLeader() {
 	case r.leader != r.self && r.self.isVoter && !canTransfer:
 		r.attempts, r.ignoredTerm, r.ignoredAt = attempts, r.term, r.now
 		r.forgetLeader("it is suspected: " + string(suspect.Cause))
+	}
+}
+
+// transferForMaskedFault hands the leadership of a slow leader that can get no verdict to a voter without a fault.
+// That one may reach a healthy majority, and is no slower if it does not.
+func (r *Replica) transferForMaskedFault() {
+	if r.role != raft.StateLeader || r.DisableFastElection || r.now < r.attempts[1].expiresAt {
+		return
+	}
+	cause := r.detector.FindMaskedFault()
+	if cause == "" {
+		return
+	}
+	if successor := r.chooseSuccessor(); successor != nil && r.detector.IsHealthy(successor.name) {
+		r.Logger.Warn("transferring the leadership, because this member is slow and other faults rule out a verdict", "cause", cause, "successor", successor.name)
+		r.attempts = [2]replacementAttempt{r.attempts[1], {r.term, r.now + replacementInterval}}
+		r.startTransfer(successor.name)
 	}
 }
 
