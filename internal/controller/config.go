@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -57,6 +59,8 @@ type Config struct {
 	OnStarted func()
 	// SimulatedCPU is nil except in virtual time, where computation would otherwise take no time.
 	SimulatedCPU SimulatedCPU
+	// FileSystem is that of consensus.Config. It is likewise nil except in virtual time.
+	FileSystem vfs.FS
 }
 
 // SimulatedCPU is the cost model of a controller in virtual time.

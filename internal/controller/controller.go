@@ -97,7 +97,7 @@ func runOnce(ctx context.Context, config Config) error {
 	c.node, err = startNode(ctx, consensus.Config{
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
-		Egress: egressScheduler, ObserveSync: c.metrics.ObserveSync, GetCPUTime: getCPUTime,
+		Egress: egressScheduler, ObserveSync: c.metrics.ObserveSync, GetCPUTime: getCPUTime, FileSystem: config.FileSystem,
 		StateMachine: c.machine, StateMachineReady: isAssembled, Logger: config.Logger, DialerAdapter: network.AdaptDialer,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown, ResumeOnReceipts: config.ResumeOnReceipts,
