@@ -240,6 +240,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A revoked identity wrote through a follower that lagged](revoked-write-through-follower.md)
 - [A router forwarded link-local addresses](unroutable-addresses.md)
 - [A slow disk without a verdict delayed its controller's clients](slow-audit-disk.md)
+- [A slow leader stayed beside a cut link](masked-leader-fault.md)
 - [A snapshot could not resume within a partition](resume-within-a-partition.md)
 - [A source from outside passed for a member of a remote group](outside-source-as-member.md)
 - [A starting controller gave its status to a revoked identity](status-for-revoked-caller.md)
