@@ -16,11 +16,13 @@ import (
 
 const (
 	// Commit is the previous release.
-	Commit = "b605e355782bd0cb9376f92e0ccb00558c4a5b03"
+	Commit = "92ef98e4b6742eb5f839439e4ed48bcdd769a9e0"
 	// BuildVersion is what its binary reports as its version.
-	BuildVersion = "b605e35"
+	BuildVersion = "92ef98e"
 	// FeatureVersion is the highest feature version that it supports.
-	FeatureVersion uint32 = 4
+	FeatureVersion uint32 = 5
+	// FourthCommit is release 4, whose clusters upgrade directly to this release.
+	FourthCommit = "b605e355782bd0cb9376f92e0ccb00558c4a5b03"
 	// ThirdCommit is release 3.
 	ThirdCommit = "7c167610a2d3ed904cb8b665ba8425ade08cdf28"
 	// SecondCommit is release 2.

@@ -28,7 +28,12 @@ type deployment struct {
 
 // startDeployment starts a cluster of the previous release.
 func startDeployment(t *testing.T, options cluster.Options) *deployment {
-	d := startDeploymentOf(t, release.GetBinary(t), options)
+	return startDeploymentAt(t, release.Commit, options)
+}
+
+// startDeploymentAt is startDeployment for the release at commit.
+func startDeploymentAt(t *testing.T, commit string, options cluster.Options) *deployment {
+	d := startDeploymentOf(t, release.GetBinaryAt(t, commit), options)
 	d.previous = d.Binary
 	return d
 }

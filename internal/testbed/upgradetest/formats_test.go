@@ -25,7 +25,7 @@ type fixture struct {
 	featureVersion uint32
 }
 
-var fixtures = []fixture{{"263e271", 1}, {"abd0186", 2}, {"7c16761", 3}, {"b605e35", 4}}
+var fixtures = []fixture{{"263e271", 1}, {"abd0186", 2}, {"7c16761", 3}, {"b605e35", 4}, {"92ef98e", 5}}
 
 var writeFixtures = flag.Bool("write-fixtures", false, "create testdata/"+release.BuildVersion+" with the previous release")
 

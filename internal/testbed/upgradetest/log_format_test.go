@@ -8,22 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
+	"github.com/nalora-cloud/holdfast/internal/testbed/release"
 )
 
 func TestDowngradeAfterAPowerCutKeepsEveryWrite(t *testing.T) {
 	t.Parallel()
-	d := startDeployment(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
-	d.replaceController(0, d.current)
-	d.applyRandomHistory(4, 20)
-	expected := d.runCommand(d.current, "get", "all", "-o", "yaml")
-	require.NoError(t, d.Controllers[0].PowerOff())
-	d.startController(d.previous)
-	require.Equal(t, expected, d.runCommand(d.current, "get", "all", "-o", "yaml"))
+	for _, commit := range []string{release.FourthCommit, release.Commit} {
+		d := startDeploymentAt(t, commit, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+		d.replaceController(0, d.current)
+		d.applyRandomHistory(4, 20)
+		expected := d.runCommand(d.current, "get", "all", "-o", "yaml")
+		require.NoError(t, d.Controllers[0].PowerOff())
+		d.startController(d.previous)
+		require.Equal(t, expected, d.runCommand(d.current, "get", "all", "-o", "yaml"), commit)
+	}
 }
 
-func TestPreviousReleaseRefusesALogWhoseRingIsInUse(t *testing.T) {
+func TestRelease4RefusesALogWhoseRingIsInUse(t *testing.T) {
 	t.Parallel()
-	d := startDeployment(t, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
+	d := startDeploymentAt(t, release.FourthCommit, cluster.Options{VoterCount: 1, Disk: cluster.DiskOptions{LosesUnsyncedWrites: true}})
 	d.replaceController(0, d.current)
 	d.runCommand(d.current, "feature-version", "raise", "5")
 	d.applyRandomHistory(4, 20)

@@ -28,47 +28,56 @@ const (
 type upgrade struct {
 	*load
 	initialFeatureVersion uint32
-	fleets                []*cluster.Fleet
+	// previousFeatureVersion is the highest that the previous release supports.
+	previousFeatureVersion uint32
+	fleets                 []*cluster.Fleet
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	t.Run("controllers_first", func(t *testing.T) {
-		u := startUpgrade(t, release.FeatureVersion)
+		u := startUpgrade(t, release.Commit, release.FeatureVersion)
 		u.upgradeControllers()
 		u.requireAgentsBlockRaise()
 		u.upgradeAgents()
 		u.raiseFeatureVersion()
 	})
 	t.Run("agents_first", func(t *testing.T) {
-		u := startUpgrade(t, release.FeatureVersion)
+		u := startUpgrade(t, release.Commit, release.FeatureVersion)
 		u.upgradeAgents()
 		u.upgradeControllers()
 		u.raiseFeatureVersion()
 	})
 	t.Run("raise_under_load", func(t *testing.T) {
-		u := startUpgrade(t, release.FeatureVersion)
+		u := startUpgrade(t, release.Commit, release.FeatureVersion)
 		u.runUnderLoad(func() { u.replaceController(0, u.current) }, func() { u.replaceController(1, u.current) }, func() { u.replaceController(2, u.current) })
 		u.upgradeAgents()
 		u.raiseUnderLoad()
 	})
+	t.Run("from_release_4", func(t *testing.T) {
+		u := startUpgrade(t, release.FourthCommit, intent.FeatureVersion4)
+		u.upgradeControllers()
+		u.upgradeAgents()
+		u.raiseFeatureVersion()
+	})
 	// The operator never finished the upgrade before this one.
 	t.Run("from_feature_version_1", func(t *testing.T) {
-		u := startUpgrade(t, intent.FeatureVersion1)
+		u := startUpgrade(t, release.Commit, intent.FeatureVersion1)
 		u.upgradeControllers()
 		u.upgradeAgents()
 		require.NotZero(t, u.raiseFeatureVersion(), "feature version 2 changes flows")
 	})
 }
 
-func startUpgrade(t *testing.T, featureVersion uint32) *upgrade {
+func startUpgrade(t *testing.T, commit string, featureVersion uint32) *upgrade {
 	clustertest.RunInParallel(t)
 	// Frequent checkpoints make each release read, and send, those of the other.
-	d := startDeployment(t, cluster.Options{
+	d := startDeploymentAt(t, commit, cluster.Options{
 		VoterCount: 3, FeatureVersion: featureVersion, ControllerArguments: []string{"--checkpoint-log-bytes=16384", "--hold-down=200ms"},
 	})
 	d.applyRandomHistory(featureVersion, 400)
 	u := &upgrade{load: d.newLoad(intenttest.HypervisorCount, 2+currentAgentCount), initialFeatureVersion: featureVersion}
+	u.previousFeatureVersion = map[string]uint32{release.FourthCommit: intent.FeatureVersion4, release.Commit: release.FeatureVersion}[commit]
 	u.fleets = []*cluster.Fleet{d.startFleet(d.previous, 0, previousAgentCount), d.startFleet(d.current, previousAgentCount, currentAgentCount)}
 	return u
 }
@@ -107,7 +116,7 @@ func (u *upgrade) upgradeControllers() {
 	upgraded := u.runUnderLoad(
 		func() { u.replaceController(0, u.current) },
 		func() {
-			u.waitForRaiseRefusal(fmt.Sprintf(`controller controller-1 supports up to %[1]d; controller controller-2 supports up to %[1]d`, release.FeatureVersion))
+			u.waitForRaiseRefusal(fmt.Sprintf(`controller controller-1 supports up to %[1]d; controller controller-2 supports up to %[1]d`, u.previousFeatureVersion))
 		},
 		func() { u.replaceDisk(0) }, // The current release joins the previous one,
 		func() { u.replaceController(1, u.current) },
@@ -117,7 +126,7 @@ func (u *upgrade) upgradeControllers() {
 		func() { u.replaceController(0, u.current) },
 	)
 	require.Equal(u.t, initialResources, listOtherResources())
-	if u.initialFeatureVersion == release.FeatureVersion { // A restore starts at that feature version.
+	if u.initialFeatureVersion == u.previousFeatureVersion { // A restore starts at that feature version.
 		requirePreviousReleaseCompiles(u.deployment, upgraded)
 	}
 }
