@@ -146,7 +146,7 @@ const (
 
 func getImportRank(item intentfile.Item) int {
 	switch put, deleted := item.Operation.GetPut(), item.Operation.GetDelete(); {
-	case put.GetPort() != nil && put.Version == holdfastv1.ImportedConflictVersion:
+	case put.GetVersion() == holdfastv1.ImportedConflictVersion:
 		return rankPutConflictingPort
 	case put.GetPort() != nil:
 		return rankPutPort

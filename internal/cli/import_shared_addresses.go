@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"net"
 	"net/netip"
 	"slices"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
 )
 
@@ -37,7 +39,7 @@ func (r reservedPrefixes) addRouter(router *holdfastv1.Router, networks map[stri
 func (r reservedPrefixes) addNarrowPairs(port *holdfastv1.Port, network *holdfastv1.Network) {
 	for _, pair := range port.GetAllowedAddressPairs() {
 		prefix, _ := netip.ParsePrefix(pair.Cidr)
-		if r[port.Network] != nil && slices.ContainsFunc(network.Cidrs, func(text string) bool {
+		if r[port.Network] != nil && slices.ContainsFunc(append([]string{"fe80::/64"}, network.Cidrs...), func(text string) bool {
 			cidr, _ := netip.ParsePrefix(text)
 			return cidr.Contains(prefix.Addr()) && (prefix.Bits() > cidr.Bits() || prefix.IsSingleIP())
 		}) {
@@ -56,8 +58,8 @@ func (r reservedPrefixes) containsAddress(network, text string) bool {
 	return false
 }
 
-// markExportedConflicts gives holdfastv1.ImportedConflictVersion to each port that has an address to which the tenant of
-// its shared network directs traffic. Only resources with a version count, because those have existed together in a cluster.
+// markExportedConflicts gives holdfastv1.ImportedConflictVersion to each port or gateway that has an address to which the tenant of
+// its network directs traffic. Only resources with a version count, because those have existed together in a cluster.
 func markExportedConflicts(items []intentfile.Item) {
 	var exported []*holdfastv1.Resource
 	networks, reserved := map[string]*holdfastv1.Network{}, reservedPrefixes{}
@@ -70,9 +72,9 @@ func markExportedConflicts(items []intentfile.Item) {
 		}
 	}
 	for id, network := range networks {
-		if network.Shared {
+		if network.Shared || network.Provider != nil {
 			reserved[id] = map[netip.Prefix]bool{}
-			reserved.addAddresses(id, network.ListDNSServers()...)
+			reserved.addAddresses(id, append(network.ListDNSServers(), entry.AgentMAC.ComputeLinkLocal().String())...)
 		}
 	}
 	for _, resource := range exported {
@@ -80,10 +82,23 @@ func markExportedConflicts(items []intentfile.Item) {
 		reserved.addNarrowPairs(resource.GetPort(), networks[resource.GetPort().GetNetwork()])
 	}
 	for _, resource := range exported {
-		port := resource.GetPort()
-		isForeign := port.GetTenant() != "" && port.Tenant != networks[port.Network].GetTenant()
-		if isForeign && slices.ContainsFunc(port.Ips, func(ip string) bool { return reserved.containsAddress(port.Network, ip) }) {
+		tenant, network, addresses := listStatedClaims(resource)
+		isForeign := tenant != "" && tenant != networks[network].GetTenant()
+		if isForeign && slices.ContainsFunc(addresses, func(ip string) bool { return reserved.containsAddress(network, ip) }) {
 			resource.Version = holdfastv1.ImportedConflictVersion
 		}
 	}
+}
+
+// listStatedClaims is intent.ListClaims for the API form of a port or a gateway.
+func listStatedClaims(resource *holdfastv1.Resource) (tenant, network string, addresses []string) {
+	if router := resource.GetRouter(); router != nil {
+		return router.Tenant, router.Gateway.GetNetwork(), router.Gateway.GetIps()
+	}
+	port := resource.GetPort()
+	addresses = port.GetIps()
+	if mac, err := net.ParseMAC(port.GetMac()); err == nil {
+		addresses = append(slices.Clip(addresses), entry.NewMAC(mac).ComputeLinkLocal().String())
+	}
+	return port.GetTenant(), port.GetNetwork(), addresses
 }

@@ -97,7 +97,7 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 		DuplicateHypervisors: slices.Sorted(maps.Keys(duplicates)), Problems: health.listProblems(), SkippedHypervisors: skipped,
 	}
 	s.addDownPorts(response, request, health, lagging)
-	s.addFloatingIPProblems(response, request.Resources)
+	s.addIntentProblems(response, request.Resources)
 	return connect.NewResponse(response), nil
 }
 

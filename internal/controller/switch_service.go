@@ -103,7 +103,7 @@ func (s switchService) Verify(ctx context.Context, call *connect.Request[holdfas
 		}
 	}
 	intentProblems := map[string][]*holdfastv1.SwitchProblem{}
-	for _, problem := range s.listFloatingIPProblems(nil) {
+	for _, problem := range append(s.listFloatingIPProblems(nil), s.listGatewayProblems(nil)...) {
 		intentProblems[problem.Hypervisor] = append(intentProblems[problem.Hypervisor], problem)
 	}
 	// An agent compares its table with its own input, so that input must be current too.

@@ -38,18 +38,25 @@ func (c *controller) listFloatingIPProblems(ids []string) (problems []*holdfastv
 	return problems
 }
 
-// addFloatingIPProblems fails a wait that names a floating IP on a virtual IP.
-func (c *controller) addFloatingIPProblems(response *holdfastv1.WaitForVersionResponse, resources []*holdfastv1.ResourceReference) {
-	var ids []string
+// addIntentProblems fails a wait that names a floating IP on a virtual IP, or a router whose gateway is suspended.
+func (c *controller) addIntentProblems(response *holdfastv1.WaitForVersionResponse, resources []*holdfastv1.ResourceReference) {
+	var floatingIDs, routerIDs []string
 	for _, reference := range resources {
-		if kind, _ := intent.ParseKind(reference.Kind); kind == intent.KindFloatingIP { // findHolders has reported the error.
-			ids = append(ids, reference.Id)
+		switch kind, _ := intent.ParseKind(reference.Kind); kind { // findHolders has reported the error.
+		case intent.KindFloatingIP:
+			floatingIDs = append(floatingIDs, reference.Id)
+		case intent.KindRouter:
+			routerIDs = append(routerIDs, reference.Id)
 		}
 	}
-	if ids == nil {
-		return
+	var problems []*holdfastv1.SwitchProblem
+	if floatingIDs != nil {
+		problems = c.listFloatingIPProblems(floatingIDs)
 	}
-	for _, problem := range c.listFloatingIPProblems(ids) {
+	if routerIDs != nil {
+		problems = append(problems, c.listGatewayProblems(routerIDs)...)
+	}
+	for _, problem := range problems {
 		if index, found := slices.BinarySearch(response.LaggingHypervisors, problem.Hypervisor); !found {
 			response.LaggingHypervisors = slices.Insert(response.LaggingHypervisors, index, problem.Hypervisor)
 		}

@@ -2,7 +2,7 @@ package entry
 
 import "github.com/zeebo/xxh3"
 
-// This file has the entry of a port whose tenant does not choose its MAC in the network, which exists from feature version 4.
+// This file has the entries of a port whose tenant does not choose its MAC or its link-local address in the network. The first exists from feature version 4.
 
 // The first two bytes of an alias.
 const (
@@ -33,4 +33,31 @@ func (a PortAlias) Encode() Entry {
 // PortAlias decodes an entry of KindPortAlias.
 func (e Entry) PortAlias() PortAlias {
 	return PortAlias{e.getSlot(), addressAliasPrefix&^aliasSuffixMask | MAC(e.Key&aliasSuffixMask), MAC(e.Value)}
+}
+
+// AgentMAC is the source of the frames that the agent sends in its own name.
+const AgentMAC MAC = 0x0248_4600_0043
+
+// ComputeLinkLocalAlias returns a link-local address that follows from m, and is the EUI-64 address of no MAC: it has ff:fd instead of ff:fe.
+func (m MAC) ComputeLinkLocalAlias() IPv6 {
+	alias := m.ComputeLinkLocal()
+	alias.Low -= 1 << 24
+	return alias
+}
+
+// LinkLocalAlias, from feature version 6, says that the network knows the link-local address of a local port's InterfaceMAC as Alias.
+type LinkLocalAlias struct {
+	Slot         uint16
+	Alias        IPv6
+	InterfaceMAC MAC
+}
+
+// Encode returns the entry.
+func (a LinkLocalAlias) Encode() Entry {
+	return newWideEntry(KindLinkLocalAlias, uint64(a.Slot), a.Alias, uint64(a.InterfaceMAC), IPv6{})
+}
+
+// LinkLocalAlias decodes an entry of KindLinkLocalAlias.
+func (e Entry) LinkLocalAlias() LinkLocalAlias {
+	return LinkLocalAlias{uint16(e.Key), e.wide.Value().key, MAC(e.Value)}
 }

@@ -84,7 +84,7 @@ const (
 	// PartitionServices holds the entries of a network that only the hypervisors of its own ports need.
 	PartitionServices PartitionKind = 9
 	// PartitionPublicAddresses holds, from feature version 5, a Neighbor with RoleFloating for each floating IP and each IP of
-	// another tenant's port in a provider network. Only the hypervisors of that network's ports with address pairs need it.
+	// another tenant's port in a provider network, and from 6 for each gateway. Only the hypervisors of that network's ports with address pairs need it.
 	PartitionPublicAddresses PartitionKind = 10
 )
 

@@ -36,6 +36,9 @@ func (m MAC) ComputeInterfaceID() uint64 {
 	return (uint64(m>>24)<<40 | 0xfffe<<24 | uint64(m&0xffffff)) ^ universalBit
 }
 
+// ExtractMAC is the inverse of ComputeInterfaceID for the low half of ip. It ignores the two bytes in the middle.
+func (ip IPv6) ExtractMAC() MAC { return MAC(ip.Low>>40<<24|ip.Low&0xffffff) ^ 1<<41 }
+
 // LinkLocalRange is fe80::/10.
 var LinkLocalRange = IPv6Prefix{IPv6{High: 0xfe80 << 48}, 10}
 

@@ -92,13 +92,14 @@ const (
 	KindIPv6LocalNeighbor Kind = 0x88
 	KindIPv6Gateway       Kind = 0x89
 	KindDetachedCIDR      Kind = 0x8a
+	KindLinkLocalAlias    Kind = 0x8b
 	KindIPv6Route         Kind = 0xc0
 	KindIPv6Candidate     Kind = 0xc1
 	KindIPv6Subnet        Kind = 0xc2
 	KindIPv6DNSServer     Kind = 0xc3
 	KindIPv6LocalGateway  Kind = 0xc4
 
-	firstWideKind, wideKindLimit           Kind = 0x80, 0x8b
+	firstWideKind, wideKindLimit           Kind = 0x80, 0x8c
 	firstWideValueKind, wideValueKindLimit Kind = 0xc0, 0xc5
 )
 

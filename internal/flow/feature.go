@@ -62,6 +62,7 @@ var features = []*feature{
 	&publicAddressFeature,
 	&metadataFeature, &portLimitFeature, &sharingFeature,
 	&gatewaySourceFeature, &detachedCIDRFeature, &ipv6MetadataFeature,
+	&linkLocalAliasFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

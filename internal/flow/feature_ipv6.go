@@ -92,6 +92,10 @@ const (
 	shapeIPv6GatewaySource
 	shapeIPv6GatewayOwnSource
 	shapeDetachedCIDR
+	shapeAliasedSource
+	shapeAliasedAdvertisement
+	shapeAliasedDestination
+	shapeAliasedSolicitation
 )
 
 // The requests for IPv6 packets.

@@ -11,7 +11,7 @@ import (
 // passes it to the one port that has the address instead, and that guest answers. The agent answers for the router.
 
 // AgentMAC is the source of the frames that the agent sends in its own name.
-const AgentMAC entry.MAC = 0x0248_4600_0043
+const AgentMAC = entry.AgentMAC
 
 // AgentIPv6 is the link-local address of AgentMAC. An advertised gateway whose own is unknown has it too.
 var AgentIPv6 = AgentMAC.ComputeLinkLocal()

@@ -85,6 +85,8 @@ type enforcement struct {
 	hasViolation bool
 	// isGuarding enables the rules that FeatureVersion4 adds.
 	isGuarding bool
+	// guardsClaims extends them to link-local addresses and gateways, as FeatureVersion6 does.
+	guardsClaims bool
 	// addressRoles caches listAddressRoles by network.
 	addressRoles map[uint32]map[netip.Prefix]string
 }
@@ -267,7 +269,7 @@ func (s *State) TryRequest(request *holdfastv1.ApplyRequest, maxWork int) (isVio
 	failure := t.begin(&s.current, &s.prepared)
 	if failure == nil {
 		t.enforce()
-		t.isGuarding = true
+		t.isGuarding, t.guardsClaims = true, t.GetFeatureVersion() >= FeatureVersion5
 		t.workLimit = min(t.workLimit, maxWork)
 		failure = t.execute()
 		t.rollBack()

@@ -81,6 +81,8 @@ type PortExtension struct {
 	// IPv6, of FeatureVersion5, is nil without an IPv6 address or pair. IPs and Pairs have only IPv4.
 	IPv6 *PortIPv6
 	PortSettings
+	// HasLinkLocalAlias, of FeatureVersion6, says that the network does not know the guest's link-local address. See GetLinkLocal.
+	HasLinkLocalAlias bool
 }
 
 func (e *PortExtension) isUsed() bool {
@@ -143,6 +145,9 @@ func (p *Port) visitFields(v fieldVisitor) {
 			}
 			visitVarint(v, &p.SlotVersion)
 			p.visitSettings(v)
+			if hasExtension(v, &p.HasLinkLocalAlias, p.HasLinkLocalAlias) {
+				v.visitBool(&p.HasLinkLocalAlias)
+			}
 		}
 	}
 }
@@ -351,6 +356,7 @@ func (p *Port) addToIndexes(t *transaction, current *operation) *Error {
 	if err := t.claimPortAddresses(p, network, current); err != nil {
 		return err
 	}
+	p.HasLinkLocalAlias = t.selectLinkLocalAlias(p, current.Old)
 	for i := range groups {
 		if err := t.checkGroupReference(newElementField("security_groups", i, ""), &groups[i], p.Tenant); err != nil {
 			return err

@@ -56,7 +56,7 @@ type Router struct {
 
 func (t *transaction) checkRouterEndState(current *operation) *Error {
 	if router, isPut := current.New.(*Router); isPut {
-		return cmp.Or(t.checkRouterTargets(router, current), t.checkRoutedCIDRs(router))
+		return cmp.Or(t.checkRouterTargets(router, current), t.markViolation(t.checkGatewayClaims(router, current.Old)), t.checkRoutedCIDRs(router))
 	}
 	return nil
 }
@@ -211,7 +211,8 @@ func (r *Router) countEntries() int {
 
 func (r *Router) changesDependencies(other Resource) bool {
 	router, isPut := other.(*Router)
-	return !isPut || !slices.Equal(router.Interfaces, r.Interfaces) || !r.Gateway.hasEqualHypervisors(router.Gateway)
+	return !isPut || !slices.Equal(router.Interfaces, r.Interfaces) || !r.Gateway.hasEqualHypervisors(router.Gateway) ||
+		len(r.Gateway.ListActiveCandidates()) != len(router.Gateway.ListActiveCandidates())
 }
 
 func (r *Router) listIndexKeys(keys *keyList, _ Resource, retained retainedKeys) {

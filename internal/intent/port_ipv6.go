@@ -84,7 +84,7 @@ func (p *Port) ListIPv6Neighbors() []entry.IPv6 {
 	if p.IPv6 == nil {
 		return nil
 	}
-	return append([]entry.IPv6{p.GetInterfaceMAC().ComputeLinkLocal()}, p.IPv6.IPs.Items...)
+	return append([]entry.IPv6{p.GetLinkLocal()}, p.IPv6.IPs.Items...)
 }
 
 // ListIPv6VirtualPrefixes is ListVirtualPrefixes for IPv6.

@@ -23,13 +23,20 @@ func (s *Snapshot) listRaiseChanges(previousVersion uint32) (changes []Change) {
 	if previousVersion < FeatureVersion5 && s.GetFeatureVersion() >= FeatureVersion5 {
 		s.convertVirtualIPHolders(converted)
 	}
+	oldForms := map[resourceName]Resource{}
+	for id, old := range converted {
+		oldForms[resourceName{KindPort, id}] = old
+	}
+	if previousVersion < FeatureVersion6 && s.GetFeatureVersion() >= FeatureVersion6 {
+		s.convertClaims(oldForms)
+	}
 	for _, kind := range ListKinds() {
 		if !kind.getDescriptor().hasVersionedEntries {
 			continue
 		}
 		for resource := range s.ScanResources(kind) {
 			change := Change{Old: resource, New: resource, OldFeatureVersion: previousVersion, NewFeatureVersion: s.GetFeatureVersion()}
-			if old, isConverted := converted[resource.GetMetadata().ID]; isConverted && kind == KindPort {
+			if old, isConverted := oldForms[resourceName{kind, resource.GetMetadata().ID}]; isConverted {
 				change.Old = old
 			}
 			changes = append(changes, change)

@@ -22,6 +22,8 @@ type Gateway struct {
 	IsSNATDisabled bool
 	// IsTrusted lets a packet leave untranslated from any source: see mayPassAnySource.
 	IsTrusted bool
+	// IsSuspended, of FeatureVersion6, leaves it without a holder, because it has an address that another tenant directs traffic to.
+	IsSuspended bool
 	// ipv6 has at most one address.
 	ipv6 IPv6List[entry.IPv6]
 	// Candidates is in the order of priority.
@@ -58,6 +60,14 @@ func (g *Gateway) ListCandidates() []Binding {
 	return g.Candidates
 }
 
+// ListActiveCandidates is ListCandidates, except that a suspended gateway has none.
+func (g *Gateway) ListActiveCandidates() []Binding {
+	if g == nil || g.IsSuspended {
+		return nil
+	}
+	return g.Candidates
+}
+
 // GetSlot returns 0 unless the hypervisor with that number is a candidate. g may be nil.
 func (g *Gateway) GetSlot(hypervisor uint32) uint16 {
 	for _, candidate := range g.ListCandidates() {
@@ -88,7 +98,17 @@ func (g *Gateway) visitFields(v fieldVisitor) {
 	g.ipv6.visitFields(v, v.visitIPv6)
 	v.visitBool(&g.IsIPv6Only)
 	v.visitBool(&g.IsSNATDisabled)
-	v.visitBool(&g.IsTrusted)
+	const trustedFlag, suspendedFlag = 1, 2
+	var flags uint8
+	if g.IsTrusted {
+		flags |= trustedFlag
+	}
+	if g.IsSuspended {
+		flags |= suspendedFlag
+	}
+	if visitBounded(v, &flags, trustedFlag|suspendedFlag); v.isDecoding() {
+		g.IsTrusted, g.IsSuspended = flags&trustedFlag != 0, flags&suspendedFlag != 0
+	}
 	for i := range visitLength(v, &g.Candidates) {
 		g.Candidates[i].visitFields(v)
 	}
@@ -231,6 +251,7 @@ func (t *transaction) addGateway(router *Router, current *operation) (*Network, 
 		}
 		t.putKey(tableHypervisorGateways, newNameKey(gateway.Candidates[i].Hypervisor, router.ID), nil)
 	}
+	gateway.IsSuspended = gateway.IsSuspended && current.isRefresh // checkGatewayClaims decides for a put.
 	gateway.NetworkTenant, gateway.IsTrusted = network.Tenant, t.mayPassAnySource(network, router)
 	t.putRoutedCIDRs(router)
 	gateway.recordHistory(getGateway(current.Old), t.version)
@@ -287,7 +308,7 @@ func (t *transaction) refreshGatewayMTUs(network, old *Network) *Error {
 
 // ListLocalGateways returns the routers whose gateways the hypervisor with that number may hold.
 func (s *Snapshot) ListLocalGateways(hypervisor uint32) []*Router {
-	return listReferrers[*Router](s, KindRouter, s.ScanReferrers(KindHypervisor, hypervisor, KindRouter))
+	return slices.DeleteFunc(listReferrers[*Router](s, KindRouter, s.ScanReferrers(KindHypervisor, hypervisor, KindRouter)), func(router *Router) bool { return router.Gateway.IsSuspended })
 }
 
 // addGatewayEntries complements addRouter.
@@ -295,6 +316,19 @@ func (m *viewMeter) addGatewayEntries(router, other *Router, side side) {
 	if gateway := router.Gateway; gateway != nil && !reflect.DeepEqual(gateway, other.Gateway) {
 		m.addEntries(entry.PartitionRouter, router.Number, side, gateway.countRouterEntries())
 	}
+	if count := m.countChangedGatewayClaims(router, other); count > 0 {
+		m.addEntries(entry.PartitionPublicAddresses, router.Gateway.Network, side, count)
+	}
+}
+
+// countChangedGatewayClaims returns the entries of router in entry.PartitionPublicAddresses if other, its other form, lacks one. Both may be nil.
+func (s *Snapshot) countChangedGatewayClaims(router, other Resource) int {
+	claims := getGateway(router).ListClaims()
+	if s.GetFeatureVersion() < FeatureVersion6 || len(claims) == 0 ||
+		slices.Equal(claims, getGateway(other).ListClaims()) && router.GetMetadata().Tenant == other.GetMetadata().Tenant {
+		return 0
+	}
+	return len(claims)
 }
 
 // countRouterEntries returns the entries of g, which may be nil, in entry.PartitionRouter.

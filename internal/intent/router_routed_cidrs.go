@@ -15,15 +15,19 @@ import (
 // physical side, so each has one tenant there, and none is the provider's own, unless that network trusts the tenants involved by name.
 
 // mayRouteAnySource reports whether the tenant with that number is exempt from those rules in provider.
-// AnyTenant exempts none, because a network that admits all tenants is the one that needs the rules.
-func (s *Snapshot) mayRouteAnySource(provider *Network, tenant uint32) bool {
-	return tenant == provider.Tenant || len(provider.TrustedTenants) > 0 && slices.Contains(provider.TrustedTenants, s.GetTenantName(tenant))
+// AnyTenant exempts none, because a network that admits all tenants is the one that needs the rules. Without guardsClaims, it exempts a tenant with that name.
+func (t *transaction) mayRouteAnySource(provider *Network, tenant uint32) bool {
+	if tenant == provider.Tenant || len(provider.TrustedTenants) == 0 {
+		return tenant == provider.Tenant
+	}
+	name := t.GetTenantName(tenant)
+	return slices.Contains(provider.TrustedTenants, name) && (name != AnyTenant || !t.guardsClaims)
 }
 
 // mayPassAnySource reports whether the exemption covers the tenants of router and of all its networks, whose guests choose the sources.
-func (s *Snapshot) mayPassAnySource(provider *Network, router *Router) bool {
-	return s.mayRouteAnySource(provider, router.Tenant) &&
-		!slices.ContainsFunc(router.NetworkTenants, func(tenant uint32) bool { return !s.mayRouteAnySource(provider, tenant) })
+func (t *transaction) mayPassAnySource(provider *Network, router *Router) bool {
+	return t.mayRouteAnySource(provider, router.Tenant) &&
+		!slices.ContainsFunc(router.NetworkTenants, func(tenant uint32) bool { return !t.mayRouteAnySource(provider, tenant) })
 }
 
 // scanRoutedCIDRs iterates over the routed CIDRs of r, each with the number of its network.
@@ -92,7 +96,8 @@ func (t *transaction) checkRoutedCIDRs(router *Router) *Error {
 	isTrusted := t.mayRouteAnySource(provider, router.Tenant)
 	for cidr, network := range router.scanRoutedCIDRs {
 		newOverlapError := func(format string, arguments ...any) *Error {
-			return newConflict(router.getNetworkField(network), t.GetID(KindNetwork, network), "the gateway would route its cidr %s without translation, but that overlaps "+format, append([]any{cidr}, arguments...)...)
+			return t.markViolation(newConflict(router.getNetworkField(network), t.GetID(KindNetwork, network),
+				"the gateway would route its cidr %s without translation, but that overlaps "+format, append([]any{cidr}, arguments...)...))
 		}
 		if index := slices.IndexFunc(providerCIDRs, cidr.Overlaps); index >= 0 && !isTrusted {
 			return newOverlapError("%s of the provider network %q", providerCIDRs[index], provider.ID)
@@ -126,6 +131,9 @@ func (t *transaction) checkNetworkRoutedCIDRs(network, old *Network, source *hol
 		return nil
 	}
 	for _, router := range listReferrers[*Router](t.Snapshot, KindRouter, t.ScanReferrers(KindNetwork, network.Number, KindRouter)) {
+		if router.Gateway != nil && router.Gateway.IsSuspended {
+			continue
+		}
 		if err := t.checkRoutedCIDRs(router); err != nil {
 			return attributeToTarget(err, changedField, value, resourceName{KindRouter, router.ID})
 		}

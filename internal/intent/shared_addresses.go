@@ -8,34 +8,61 @@ import (
 	"strings"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// This file keeps a foreign port from having an address to which the network's tenant directs traffic: a
-// next hop of the router, a DNS server of the routing domain, or an address of a pair that is narrower than
+// This file keeps a port or a gateway of an untrusted tenant from claiming an address to which the network's tenant directs
+// traffic: a next hop of the router, a DNS server of the routing domain, or an address of a pair that is narrower than
 // its CIDR. Whichever comes second is refused. Earlier feature versions stored such conflicts, so
-// a value that the resource already had is accepted again, and so is a port that an import marks. All checks need the end state.
+// a value that the resource already had is accepted again, and so is a resource that an import marks. All checks need the end state.
 
-const foreignAddressInUse = "is used by port %q, which belongs to another tenant"
+// describeUse returns why an address of claimant cannot have a role.
+func describeUse(claimant resourceName) string {
+	return fmt.Sprintf("is used by %s %q, which belongs to another tenant", claimant.kind, claimant.id)
+}
+
+// admitsOtherTenants reports whether an untrusted tenant can have a claim in network that these rules concern.
+func (t *transaction) admitsOtherTenants(network *Network) bool {
+	return network.IsShared || t.guardsClaims && network.Provider != nil
+}
 
 // MayClaimSharedAddress reports whether request has a field that the rules of this file concern.
 func MayClaimSharedAddress(request *holdfastv1.ApplyRequest) bool {
 	return slices.ContainsFunc(request.GetOperations(), func(operation *holdfastv1.Operation) bool {
 		put := operation.GetPut()
-		return put.GetPort().GetTenant() != "" || put.GetRouter() != nil || put.GetNetwork().GetShared() ||
+		return put.GetPort().GetTenant() != "" || put.GetRouter() != nil || put.GetNetwork().GetShared() || put.GetNetwork().GetProvider() != nil ||
 			len(put.GetPort().GetAllowedAddressPairs())+len(put.GetNetwork().ListDNSServers()) > 0
 	})
 }
 
-// importsConflict reports whether this transaction creates the port id with holdfastv1.ImportedConflictVersion.
-func (t *transaction) importsConflict(id string) bool {
-	index, isNamed := t.lastIndexes[resourceName{KindPort, id}]
+// importsConflict reports whether this transaction creates the resource with holdfastv1.ImportedConflictVersion.
+func (t *transaction) importsConflict(name resourceName) bool {
+	index, isNamed := t.lastIndexes[name]
 	return isNamed && index >= 0 && t.operations[index].Old == nil && t.operations[index].source.GetVersion() == holdfastv1.ImportedConflictVersion
 }
 
-// findForeignPort returns the ID of the port of an untrusted tenant that has ip in network, or "". It ignores one that importsConflict reports.
-func (t *transaction) findForeignPort(network uint32, ip netip.Addr) string {
-	if kind, id := t.GetAddressOwner(network, ip); kind == KindPort && t.isUntrustedPort(t.FindResource(kind, id)) && !t.importsConflict(id) {
-		return id
+// isUntrustedClaimant reports whether name is a port, or with guardsClaims a gateway, whose tenant network does not trust.
+// It ignores one that importsConflict reports.
+func (t *transaction) isUntrustedClaimant(network uint32, name resourceName) bool {
+	switch {
+	case name.kind == KindPort:
+		return t.isUntrustedPort(t.FindResource(name.kind, name.id)) && !t.importsConflict(name)
+	case name.kind != KindRouter || !t.guardsClaims || t.importsConflict(name):
+		return false
+	}
+	if _, isGateway := t.tables[tableNetworkGateways].Get(newNameKey(network, name.id)); !isGateway {
+		return false
+	}
+	router := t.FindResource(name.kind, name.id).(*Router)
+	return !router.Gateway.IsSuspended && !t.isTrusted(t.FindNetwork(network), router.Tenant)
+}
+
+// describeForeignUse returns the result of describeUse for the untrusted claimant of ip in network, or "" if there is none.
+func (t *transaction) describeForeignUse(network uint32, ip netip.Addr) string {
+	for _, claimant := range t.scanClaimants(network, newHostPrefix(ip), t.guardsClaims) {
+		if t.isUntrustedClaimant(network, claimant) {
+			return describeUse(claimant)
+		}
 	}
 	return ""
 }
@@ -67,11 +94,17 @@ func (t *transaction) listAddressRoles(network *Network) (map[netip.Prefix]strin
 			roles[newHostPrefix(server.address)] = fmt.Sprintf("a DNS server of network %q", member.ID)
 		}
 	}
+	if t.guardsClaims {
+		roles[newHostPrefix(entry.AgentMAC.ComputeLinkLocal().Addr())] = fmt.Sprintf("the agents' address in network %q", network.ID)
+		for _, subnet := range network.GetIPv6().Subnets.Items {
+			roles[newHostPrefix(subnet.Gateway.Addr())] = fmt.Sprintf("the dhcp.gateway of network %q", network.ID)
+		}
+	}
 	for _, port := range t.ListExtendedPorts(network.Number) {
 		role := fmt.Sprintf("in an address pair of port %q", port.ID)
 		pairs := port.listPairPrefixes()
 		for _, pair := range pairs {
-			if network.isNarrowerThanCIDR(pair) {
+			if t.reservesPair(network, pair) {
 				roles[pair] = role
 			}
 		}
@@ -90,6 +123,22 @@ func (n *Network) isNarrowerThanCIDR(prefix netip.Prefix) bool {
 	return cidr.IsValid() && (prefix.Bits() > cidr.Bits() || prefix.IsSingleIP())
 }
 
+// reservesPair is isNarrowerThanCIDR, for which with guardsClaims every network has fe80::/64 too.
+func (t *transaction) reservesPair(network *Network, pair netip.Prefix) bool {
+	return network.isNarrowerThanCIDR(pair) || t.guardsClaims && isWithinLinkLocalSubnet(pair)
+}
+
+// findAddressRole returns what the tenant of network uses address for, or "".
+func (t *transaction) findAddressRole(network *Network, address netip.Addr) (string, *Error) {
+	roles, err := t.listAddressRoles(network)
+	for length := address.BitLen(); length > 0 && err == nil; length-- {
+		if role, found := roles[netip.PrefixFrom(address, length).Masked()]; found {
+			return role, nil
+		}
+	}
+	return "", err
+}
+
 // checkSharedAddresses checks the put of a port.
 func (t *transaction) checkSharedAddresses(current *operation) *Error {
 	port, isPut := current.New.(*Port)
@@ -106,7 +155,7 @@ func (t *transaction) checkSharedAddresses(current *operation) *Error {
 	}
 	oldPairs := old.listPairPrefixes()
 	for index, pair := range port.listPairPrefixes() {
-		if network.IsShared && network.isNarrowerThanCIDR(pair) && !slices.Contains(oldPairs, pair) {
+		if t.admitsOtherTenants(network) && t.reservesPair(network, pair) && !slices.Contains(oldPairs, pair) {
 			if err := t.checkPairPrefix(newElementField("allowed_address_pairs", index, "cidr"), network.Number, pair); err != nil {
 				return err
 			}
@@ -117,38 +166,90 @@ func (t *transaction) checkSharedAddresses(current *operation) *Error {
 
 // wasUntrusted reports whether network had no trust in old, one of its ports, before the transaction.
 func (t *transaction) wasUntrusted(old *Port, network *Network) bool {
+	return old.IsForeign() && !t.wasTrusted(network, old.Tenant)
+}
+
+// wasTrusted is isTrusted for the form of network before the transaction.
+func (t *transaction) wasTrusted(network *Network, tenant uint32) bool {
 	if index, isNamed := t.lastIndexes[resourceName{KindNetwork, network.ID}]; isNamed && index >= 0 && t.operations[index].Old != nil {
 		network = t.operations[index].Old.(*Network)
 	}
-	return old.IsForeign() && !t.isTrusted(network, old.Tenant)
+	return t.isTrusted(network, tenant)
+}
+
+// checkClaim refuses claim if network has a role for its address.
+func (t *transaction) checkClaim(claim Claim, network *Network) *Error {
+	role, err := t.findAddressRole(network, claim.Address)
+	switch {
+	case role == "":
+		return err
+	case claim.Address.Is6() && claim.Address.IsLinkLocalUnicast():
+		return newConflict(claim.path.String(), entry.NewIPv6(claim.Address).ExtractMAC(), "its link-local address %s is %s, which belongs to another tenant", claim.Address, role)
+	}
+	return newConflict(claim.path.String(), claim.Address, "is %s, which belongs to another tenant", role)
+}
+
+func hasClaim(claims []Claim, claim Claim) bool {
+	return slices.ContainsFunc(claims, func(other Claim) bool { return other.Network == claim.Network && other.Address == claim.Address })
 }
 
 func (t *transaction) checkForeignIPs(port, old *Port, network *Network) *Error {
-	oldIPs := old.ListAddresses()
-	for index, ip := range port.ListAddresses() {
-		if slices.Contains(oldIPs, ip) || t.importsConflict(port.ID) {
+	oldClaims, isImported := ListClaims(old), t.importsConflict(resourceName{KindPort, port.ID})
+	for _, claim := range ListClaims(port) {
+		isDerived := claim.Address.Is6() && claim.Address.IsLinkLocalUnicast()
+		if hasClaim(oldClaims, claim) || isDerived && (!t.guardsClaims || port.HasLinkLocalAlias) || isImported && !isDerived {
 			continue
 		}
-		roles, err := t.listAddressRoles(network)
-		if err != nil {
+		switch err := t.checkClaim(claim, network); {
+		case err == nil:
+		case isImported && err.Field != BudgetWork:
+			port.HasLinkLocalAlias = true
+			t.storeResource(port)
+		default:
 			return err
 		}
-		for length := ip.BitLen(); length > 0; length-- {
-			if role, found := roles[netip.PrefixFrom(ip, length).Masked()]; found {
-				return newConflict(newElementField("ips", index, "").String(), ip, "is %s, which belongs to another tenant", role)
-			}
+	}
+	return nil
+}
+
+// checkGatewayClaims checks the put of router, whose old form may be nil. A conflict that the
+// raise has found, or that an import marks, keeps the gateway suspended instead.
+func (t *transaction) checkGatewayClaims(router *Router, oldForm Resource) *Error {
+	if router.Gateway == nil || !t.guardsClaims {
+		return nil
+	}
+	network := t.FindNetwork(router.Gateway.Network)
+	if t.isTrusted(network, router.Tenant) {
+		return nil
+	}
+	var oldClaims []Claim
+	wasSuspended := false
+	if old := getGateway(oldForm); old != nil && !t.wasTrusted(network, oldForm.GetMetadata().Tenant) {
+		active := *old
+		active.IsSuspended = false
+		oldClaims, wasSuspended = active.ListClaims(), old.IsSuspended
+	}
+	for _, claim := range router.Gateway.ListClaims() {
+		isOld := hasClaim(oldClaims, claim)
+		if isOld && !wasSuspended {
+			continue
+		}
+		switch err := t.checkClaim(claim, network); {
+		case err == nil:
+		case (isOld || t.importsConflict(resourceName{KindRouter, router.ID})) && err.Field != BudgetWork:
+			router.Gateway.IsSuspended = true
+			t.storeResource(router)
+		default:
+			return err
 		}
 	}
 	return nil
 }
 
 func (t *transaction) checkPairPrefix(path field, network uint32, prefix netip.Prefix) *Error {
-	for ip := range t.scanAddressesFrom(network, prefix.Addr()) {
-		if !prefix.Contains(ip) {
-			break
-		}
-		if id := t.findForeignPort(network, ip); id != "" {
-			return newConflict(path.String(), prefix, "contains %s, which "+foreignAddressInUse, ip, id)
+	for ip, claimant := range t.scanClaimants(network, prefix, t.guardsClaims) {
+		if t.isUntrustedClaimant(network, claimant) {
+			return newConflict(path.String(), prefix, "contains %s, which %s", ip, describeUse(claimant))
 		}
 		if err := t.chargeWork(resourceWork); err != nil {
 			return err
@@ -172,8 +273,8 @@ func (t *transaction) checkDNSServers(network, old *Network) *Error {
 			}
 		}
 		// The router may not connect the network's own CIDR.
-		if id := cmp.Or(t.findForeignPort(network.Number, server.address), t.findForeignPort(serverNetwork, server.address)); id != "" {
-			return newConflict(server.path.String(), server.address, foreignAddressInUse, id)
+		if use := cmp.Or(t.describeForeignUse(network.Number, server.address), t.describeForeignUse(serverNetwork, server.address)); use != "" {
+			return newConflict(server.path.String(), server.address, "%s", use)
 		}
 	}
 	return nil
@@ -181,7 +282,7 @@ func (t *transaction) checkDNSServers(network, old *Network) *Error {
 
 // checkNarrowedPairs checks the pairs that are narrower than their CIDR only because network changes its CIDRs. old may be nil.
 func (t *transaction) checkNarrowedPairs(network, old *Network) *Error {
-	if !t.isGuarding || !network.IsShared || old == nil || network.hasEqualCIDRs(old) {
+	if !t.isGuarding || !t.admitsOtherTenants(network) || old == nil || network.hasEqualCIDRs(old) {
 		return nil
 	}
 	for _, port := range t.ListExtendedPorts(network.Number) {
@@ -201,9 +302,9 @@ func (t *transaction) checkNarrowedPairs(network, old *Network) *Error {
 	return nil
 }
 
-// checkFormerTenant checks the ports that become untrusted because network changes its tenant or its trusted_tenants. old may be nil.
+// checkFormerTenant checks the ports and gateways that become untrusted because network changes its tenant or its trusted_tenants. old may be nil.
 func (t *transaction) checkFormerTenant(network, old *Network) *Error {
-	if !t.isGuarding || !network.IsShared || old == nil || old.Tenant == network.Tenant && !network.withdrawsTrust(old) {
+	if !t.isGuarding || !t.admitsOtherTenants(network) || old == nil || old.Tenant == network.Tenant && !network.withdrawsTrust(old) {
 		return nil
 	}
 	changedField, value := "tenant", t.GetTenantName(network.Tenant)
@@ -214,6 +315,19 @@ func (t *transaction) checkFormerTenant(network, old *Network) *Error {
 		if port := t.FindResource(KindPort, id).(*Port); t.isTrusted(old, port.Tenant) && !t.isTrusted(network, port.Tenant) {
 			if err := t.checkForeignIPs(port, &Port{}, network); err != nil {
 				return newError(err.Code, changedField, value, "conflicts with port %q: %v", id, err)
+			}
+		}
+	}
+	if !t.guardsClaims || network.Provider == nil {
+		return nil
+	}
+	for _, router := range listReferrers[*Router](t.Snapshot, KindRouter, t.ScanReferrers(KindNetwork, network.Number, KindRouter)) {
+		for _, claim := range router.Gateway.ListClaims() {
+			if !t.isTrusted(old, router.Tenant) || t.isTrusted(network, router.Tenant) {
+				break
+			}
+			if err := t.checkClaim(claim, network); err != nil {
+				return attributeToTarget(err, changedField, value, resourceName{KindRouter, router.ID})
 			}
 		}
 	}
@@ -238,8 +352,8 @@ func (t *transaction) checkRouterTargets(router *Router, current *operation) *Er
 		if router.Gateway != nil && route.network == router.Gateway.Network {
 			continue // The addresses of a provider network are no tenant's to reserve.
 		}
-		if id := t.findForeignPort(route.network, route.nextHop); id != "" && !hadNextHop[route] {
-			return t.markViolation(newConflict(newElementField("routes", index, "next_hop").String(), route.nextHop, foreignAddressInUse, id))
+		if use := t.describeForeignUse(route.network, route.nextHop); use != "" && !hadNextHop[route] {
+			return t.markViolation(newConflict(newElementField("routes", index, "next_hop").String(), route.nextHop, "%s", use))
 		}
 	}
 	for index := range router.Interfaces {
@@ -249,8 +363,8 @@ func (t *transaction) checkRouterTargets(router *Router, current *operation) *Er
 			if connected == 0 || connected == network.Number || hadNetwork[networkFamily{network.Number, isIPv6}] && hadNetwork[networkFamily{connected, isIPv6}] {
 				continue
 			}
-			if id := t.findForeignPort(connected, server.address); id != "" {
-				return t.markViolation(newConflict(newElementField("interfaces", index, "network").String(), network.ID, "its DNS server %s "+foreignAddressInUse, server.address, id))
+			if use := t.describeForeignUse(connected, server.address); use != "" {
+				return t.markViolation(newConflict(newElementField("interfaces", index, "network").String(), network.ID, "its DNS server %s %s", server.address, use))
 			}
 		}
 	}

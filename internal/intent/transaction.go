@@ -67,7 +67,7 @@ func (t *transaction) begin(state *Snapshot, prepared *Prepared) *Error {
 	t.Snapshot, t.prepared, t.operations = state, prepared, prepared.operations
 	t.releasedTenants, t.changes, t.undoOffsets = t.releasedTenants[:0], truncate(t.changes), t.undoOffsets[:0]
 	t.undoLog.reset()
-	t.enforcement = enforcement{isGuarding: state.GetFeatureVersion() >= FeatureVersion4}
+	t.enforcement = enforcement{isGuarding: state.GetFeatureVersion() >= FeatureVersion4, guardsClaims: state.GetFeatureVersion() >= FeatureVersion6}
 	if state.GetFeatureVersion() >= FeatureVersion2 {
 		t.enforce()
 	}

@@ -41,7 +41,12 @@ func (m *viewMeter) addPublicView(port *Port, side side) {
 // measurePublicAddresses is measurePartition for entry.PartitionPublicAddresses.
 func (m *viewMeter) measurePublicAddresses(network uint32) (views [2]hypervisorSet, size int) {
 	scan := m.scanPorts(KindNetwork, network)
-	return scan.publicViews, scan.publicCount + m.countFloatingOwners(network)
+	size = scan.publicCount + m.countFloatingOwners(network)
+	if m.GetFeatureVersion() >= FeatureVersion6 {
+		const maxGatewayClaims = 2
+		size += maxGatewayClaims * m.countKeys(tableNetworkGateways, network)
+	}
+	return scan.publicViews, size
 }
 
 // hasEqualFloatingOwners reports whether both forms of a port give its floating IPs the same entries. other may be nil.
@@ -78,7 +83,11 @@ func (m *viewMeter) countFloatingOwners(network uint32) (count int) {
 	if m.GetFeatureVersion() < FeatureVersion4 {
 		return 0
 	}
-	for range m.tables[tableNetworkFloatingIPs].AscendPrefix(newScopeKey(network)) {
+	return m.countKeys(tableNetworkFloatingIPs, network)
+}
+
+func (m *viewMeter) countKeys(table tableID, scope uint32) (count int) {
+	for range m.tables[table].AscendPrefix(newScopeKey(scope)) {
 		count++
 	}
 	const keysPerWork = 16
@@ -86,12 +95,13 @@ func (m *viewMeter) countFloatingOwners(network uint32) (count int) {
 	return count
 }
 
-// countFloatingOwnerChanges bounds the changed entries of floating IPs. No usage covers them, because their ports can belong to any tenant.
+// countFloatingOwnerChanges bounds the changed entries of floating IPs and of gateways' addresses. No usage covers them, because they can belong to any tenant.
 func (t *transaction) countFloatingOwnerChanges() (count int) {
 	if t.GetFeatureVersion() < FeatureVersion4 {
 		return 0
 	}
 	for _, change := range t.changes {
+		count += t.countChangedGatewayClaims(change.Old, change.New) + t.countChangedGatewayClaims(change.New, change.Old)
 		old, _ := change.Old.(*Port)
 		port, _ := change.New.(*Port)
 		for _, forms := range [...][2]*Port{{old, port}, {port, old}} {

@@ -14,10 +14,13 @@ func (c *derivation) addGateway(router *intent.Router) {
 	if !gateway.GetIPv6().IsZero() {
 		c.addIPv6Gateway(partition, router)
 	}
+	if c.featureVersion >= intent.FeatureVersion6 {
+		c.addGatewayClaims(router)
+	}
 	for index, tunnelIP := range gateway.FormerTunnelIPs {
 		c.addEntry(partition, entry.GatewayCandidate{Index: uint8(index), IsFormer: true, TunnelIP: tunnelIP}.Encode())
 	}
-	for index, candidate := range gateway.Candidates {
+	for index, candidate := range gateway.ListActiveCandidates() {
 		c.addEntry(partition, entry.GatewayCandidate{Index: uint8(index), TunnelIP: candidate.TunnelIP}.Encode())
 		local := entry.NewPartitionID(entry.PartitionLocalPorts, candidate.Hypervisor)
 		c.addEntry(local, entry.LocalGateway{
@@ -28,6 +31,17 @@ func (c *derivation) addGateway(router *intent.Router) {
 		c.addEntry(local, router.GetGatewayAddress().Encode())
 		c.addDependency(local, partition)
 		c.addDependency(local, entry.NewPartitionID(entry.PartitionServices, gateway.Network))
+	}
+}
+
+// addGatewayClaims keeps the address pairs of the provider network's ports from taking the addresses of the router's gateway.
+func (c *derivation) addGatewayClaims(router *intent.Router) {
+	for _, claim := range router.Gateway.ListClaims() {
+		if public := entry.NewPartitionID(entry.PartitionPublicAddresses, claim.Network); claim.Address.Is4() {
+			c.addEntry(public, entry.Neighbor{IP: entry.NewIP(claim.Address), Owner: router.GetGatewayAddress().Owner, Role: entry.RoleFloating}.Encode())
+		} else {
+			c.addEntry(public, entry.IPv6Neighbor{IP: entry.NewIPv6(claim.Address), MAC: claim.MAC, Tenant: router.Tenant, IsFixed: true}.Encode())
+		}
 	}
 }
 

@@ -45,7 +45,7 @@ func (c *derivation) addIPv6Router(partition entry.PartitionID, router *intent.R
 func (c *derivation) addIPv6Gateway(partition entry.PartitionID, router *intent.Router) {
 	gateway := router.Gateway
 	c.addEntry(partition, entry.IPv6Gateway{Network: gateway.Network, IP: gateway.IP}.Encode())
-	for _, candidate := range gateway.Candidates {
+	for _, candidate := range gateway.ListActiveCandidates() {
 		local := entry.LocalGateway{Slot: candidate.Slot, Router: router.Number, Network: gateway.Network, IP: gateway.IP, IsSoleCandidate: len(gateway.Candidates) == 1, IsTrusted: gateway.IsTrusted}
 		c.addEntry(entry.NewPartitionID(entry.PartitionLocalPorts, candidate.Hypervisor), entry.IPv6LocalGateway{LocalGateway: local, IPv6: gateway.GetIPv6(), TunnelIP: candidate.TunnelIP}.Encode())
 	}
@@ -78,6 +78,9 @@ func (c *derivation) addLocalIPv6Port(local entry.PartitionID, port *intent.Port
 		enabled.ArrivalNetwork = port.Network
 	}
 	c.addEntry(local, enabled.Encode())
+	if port.HasLinkLocalAlias {
+		c.addEntry(local, entry.LinkLocalAlias{Slot: slot, Alias: port.GetLinkLocal(), InterfaceMAC: port.GetInterfaceMAC()}.Encode())
+	}
 	pairs := port.IPv6.Pairs.Items
 	source := entry.IPv6Source{Slot: slot, SelectsMAC: port.IsRestricted() || slices.ContainsFunc(pairs, func(pair intent.IPv6Pair) bool { return cmp.Or(pair.MAC, port.MAC) != port.MAC })}
 	addSource := func(prefix entry.IPv6Prefix, mac entry.MAC) {

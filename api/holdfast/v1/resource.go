@@ -5,8 +5,8 @@ import (
 	"math"
 )
 
-// ImportedConflictVersion is a Resource.Version that no response has. In the put that creates a port, it admits IPs to
-// which the tenant of a shared network directs traffic. `holdfast import` sets it for such a port of an export.
+// ImportedConflictVersion is a Resource.Version that no response has. In the put that creates a port or a router, it admits addresses
+// to which the tenant of their network directs traffic. `holdfast import` sets it for such a resource of an export.
 const ImportedConflictVersion uint64 = math.MaxUint64
 
 // GetLabels returns the labels of the resource, whatever its kind.

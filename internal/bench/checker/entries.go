@@ -153,6 +153,12 @@ func emitRuleEntries(rule *intent.SecurityRule, port uint16, prefixLength uint8,
 }
 
 func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {
+	if id.Kind() == entry.PartitionPublicAddresses {
+		if featureVersion >= intent.FeatureVersion6 {
+			emitGatewayAddresses(router, emit)
+		}
+		return
+	}
 	if id.Kind() == entry.PartitionNetwork {
 		for _, attachment := range router.Interfaces {
 			if attachment.Network == id.Number() && attachment.IP != 0 {
@@ -211,7 +217,19 @@ func emitGatewayEntries(router *intent.Router, id entry.PartitionID, emit func(e
 	if !gateway.IsIPv6Only {
 		emit(entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())
 	}
-	emit(entry.GatewayCandidate{TunnelIP: gateway.Candidates[0].TunnelIP}.Encode())
+	if !gateway.IsSuspended {
+		emit(entry.GatewayCandidate{TunnelIP: gateway.Candidates[0].TunnelIP}.Encode())
+	}
+}
+
+func emitGatewayAddresses(router *intent.Router, emit func(entry.Entry)) {
+	gateway := router.Gateway
+	if !gateway.IsIPv6Only {
+		emit(entry.Neighbor{IP: gateway.IP, Owner: router.GetGatewayAddress().Owner, Role: entry.RoleFloating}.Encode())
+	}
+	if ip := gateway.GetIPv6(); !ip.IsZero() {
+		emit(entry.IPv6Neighbor{IP: ip, MAC: entry.GetFloatingMAC(gateway.IP), Tenant: router.Tenant, IsFixed: true}.Encode())
+	}
 }
 
 func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {

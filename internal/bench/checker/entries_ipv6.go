@@ -94,6 +94,10 @@ func emitIPv6Port(port *intent.Port, id entry.PartitionID, emit func(entry.Entry
 	isForeign := port.NetworkTenant != 0 && port.NetworkTenant != port.Tenant && !port.IsSecurityDisabled && len(port.Pairs)+len(port.IPv6.Pairs.Items) == 0
 	guestMAC, isPublic, pairs := cmp.Or(port.InterfaceMAC, port.MAC), isForeign && port.IsInProvider, port.IPv6.Pairs.Items
 	ownIPs := append([]entry.IPv6{getLinkLocal(guestMAC)}, port.IPv6.IPs.Items...)
+	if port.HasLinkLocalAlias {
+		ownIPs[0] = getLinkLocal(port.MAC)
+		ownIPs[0].Low ^= (0xfffe ^ 0xfffd) << 24
+	}
 	switch kind := id.Kind(); {
 	case kind == entry.PartitionPublicAddresses && isPublic && id.Number() == port.Network:
 		for _, ip := range ownIPs {
@@ -117,6 +121,9 @@ func emitIPv6Port(port *intent.Port, id entry.PartitionID, emit func(entry.Entry
 			local.Slot, local.ArrivalNetwork = port.Target.Slot, port.Network
 		}
 		emit(local.Encode())
+		if port.HasLinkLocalAlias {
+			emit(entry.LinkLocalAlias{Slot: local.Slot, Alias: ownIPs[0], InterfaceMAC: guestMAC}.Encode())
+		}
 		selectsMAC := isForeign
 		for _, pair := range pairs {
 			selectsMAC = selectsMAC || pair.MAC != 0 && pair.MAC != port.MAC

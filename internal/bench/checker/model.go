@@ -130,7 +130,10 @@ func (m *tenantModel) applyEvent(event resourceEvent) {
 				delete(m.routers, attachment.Network)
 			}
 		}
-		for _, candidate := range resource.Gateway.ListCandidates() {
+		if resource.Gateway != nil && !resource.Gateway.IsSuspended {
+			touch(entry.PartitionPublicAddresses, resource.Gateway.Network)
+		}
+		for _, candidate := range resource.Gateway.ListActiveCandidates() {
 			touch(entry.PartitionLocalPorts, candidate.Hypervisor).fragment.recordLocalPort(event, newLocalGateway(resource, candidate.Hypervisor, router.fragment))
 			m.recordLocalEvent(candidate.Hypervisor, event)
 		}

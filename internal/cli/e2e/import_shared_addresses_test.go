@@ -80,3 +80,36 @@ func TestNewClusterAcceptsTheSharedAddressesOfAnUpgradedOne(t *testing.T) {
 		requireRefusal(conflictingIntent)
 	}
 }
+
+func TestNewClusterAcceptsTheClaimsThatARaiseHasWithdrawn(t *testing.T) {
+	t.Parallel()
+	content, err := intentfile.Decode("intent", []byte(`
+- hypervisor: {id: hv-0, tunnel_ip: 192.0.2.1}
+- network: {id: shared, tenant: owner, cidrs: ["2001:db8::/64"], shared: true}
+- network: {id: public, tenant: owner, cidrs: [198.51.100.0/24], provider: {physical_network: internet}}
+- port: {id: own, network: shared, mac: "02:00:00:00:00:02", allowed_address_pairs: [{cidr: "fe80::200:5eff:fe00:201/128"}]}
+- port: {id: own-public, network: public, mac: "02:00:00:00:00:02", allowed_address_pairs: [{cidr: 198.51.100.53/32}]}
+- port: {id: in-pair, network: shared, tenant: guest, mac: "00:00:5e:00:02:01", ips: ["2001:db8::66"]}
+- port: {id: agent, network: shared, tenant: guest, mac: "02:48:46:00:00:43", ips: ["2001:db8::67"]}
+- router: {id: in-pair, tenant: guest, gateway: {network: public, ips: [198.51.100.53], hypervisors: [hv-0]}}
+`))
+	require.NoError(t, err)
+	request, earlier := intenttest.NewRequest(), intent.NewStateAt(intent.FeatureVersion5)
+	for _, item := range content.Items {
+		request.Operations = append(request.Operations, item.Operation)
+	}
+	require.Nil(t, intenttest.Apply(earlier, request).Result.Error)
+	resources, _, err := earlier.Snapshot().List(intent.Filter{}, "", intent.MaxPageSize)
+	require.NoError(t, err)
+	var export []byte
+	for _, resource := range resources {
+		export = intentfile.AppendYAML(export, resource)
+	}
+	for _, batchSize := range []int{1, 1000} {
+		running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+		runWithInput(t, running, string(export), "import", "-f", "-", fmt.Sprint("--batch-size=", batchSize))
+		imported, err := intentfile.Decode("output", []byte(runWithInput(t, running, "", "get", "all", "-o", "yaml")))
+		require.NoError(t, err)
+		require.Len(t, imported.Items, len(resources))
+	}
+}

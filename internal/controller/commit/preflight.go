@@ -14,8 +14,8 @@ import (
 // accepts. A controller therefore executes each transaction in advance under the
 // budgets, quotas and address rules of version 2. At later versions it does so
 // only to keep a transaction that seems to exceed the work budget, or that has a
-// field of a later feature version, out of the log, and at version 3 to apply
-// the rules of version 4 for the addresses of shared networks.
+// field of a later feature version, out of the log, and at versions 3 and 5 to apply
+// the rules of the next version for the addresses of shared networks.
 // For one that breaks a rule, it commits the rejection instead.
 
 // These bound a preflight check that blocks Apply, to about 0.1 ms. They also
@@ -31,9 +31,10 @@ func (p *Pipeline) tryInline(request *holdfastv1.ApplyRequest) (isViolation bool
 
 // failsInlinePreflight reports whether the feature version requires startAfterPreflight for request.
 func (p *Pipeline) failsInlinePreflight(request *holdfastv1.ApplyRequest) bool {
-	// Shared networks exist from feature version 3, and the state machine checks their addresses from 4.
+	// Shared networks exist from feature version 3, and the state machine checks their addresses from 4. For link-local addresses and gateways, those are 5 and 6.
 	featureVersion := p.config.Machine.GetSettings().FeatureVersion
-	if featureVersion >= intent.FeatureVersion2 && (featureVersion != intent.FeatureVersion3 || !intent.MayClaimSharedAddress(request)) {
+	lacksAddressRules := featureVersion == intent.FeatureVersion3 || featureVersion == intent.FeatureVersion5
+	if featureVersion >= intent.FeatureVersion2 && (!lacksAddressRules || !intent.MayClaimSharedAddress(request)) {
 		return false
 	}
 	_, err := p.tryInline(request)

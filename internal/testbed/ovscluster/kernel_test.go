@@ -25,6 +25,7 @@ func TestKernelDatapath(t *testing.T) {
 		"IPv6Gateway":                         testIPv6Gateway,
 		"IPv6VirtualIP":                       testIPv6VirtualIP,
 		"IPv6ProviderNetwork":                 testIPv6ProviderNetwork,
+		"LinkLocalAlias":                      testLinkLocalAlias,
 		"VirtualIPs":                          testVirtualIPs,
 		"LiveMigration":                       testLiveMigration,
 		"MoveWithoutATarget":                  testConnectionsKeepTheirDirectionInAMoveWithoutATarget,

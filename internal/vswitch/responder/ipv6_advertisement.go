@@ -67,7 +67,7 @@ func (o *ipv6Options) newRouterAdvertisement(port *localPort) *routerAdvertiseme
 	for _, subnet := range o.subnets[port.network] {
 		prefix := advertisedPrefix{subnet.CIDR, flagOnLink, subnet.LeaseSeconds}
 		// A guest would prefer an address that it has formed, also if port security drops its packets.
-		if subnet.Mode != entry.ModeStatefulDHCPv6 && port.mayUseAddress(entry.IPv6{High: subnet.CIDR.IP.High, Low: ips[0].Low}.Addr()) {
+		if subnet.Mode != entry.ModeStatefulDHCPv6 && port.mayUseAddress(entry.IPv6{High: subnet.CIDR.IP.High, Low: port.ipv6Sources[0].MAC.ComputeInterfaceID()}.Addr()) {
 			prefix.flags |= flagAutonomous
 		}
 		if slices.ContainsFunc(ips, subnet.CIDR.Contains) {

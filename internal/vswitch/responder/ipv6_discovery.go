@@ -157,7 +157,7 @@ func (r *Responder) announceIPv6Changes(local *localView, changes []NeighborChan
 		hasGuests[port.network] = hasGuests[port.network] || port.hasIPv6()
 	}
 	for key, change := range latest {
-		if !hasGuests[key.Network] {
+		if !hasGuests[key.Network] || key.IPv6 == flow.AgentIPv6 { // Before feature version 6, a port can have that address.
 			continue
 		}
 		count, err := r.sendToIPv6Guests(local, key.Network, change.IPv6.MAC, encodeIPv6Announcement(endpoint{key.IPv6, change.IPv6.MAC}, r.getRouterFlag(key.Network, change.IPv6.MAC)))
@@ -192,6 +192,10 @@ func (r *Responder) announceIPv6Placement(local *localView, port *localPort, kno
 	}
 	flags := r.getRouterFlag(port.network, port.mac)
 	for _, ip := range current.ips {
+		// Before feature version 6, the tenant of a port with an alias chooses this address, which may be a physical machine's.
+		if guestMAC := port.ipv6Sources[0].MAC; guestMAC != port.mac && ip == guestMAC.ComputeLinkLocal() {
+			continue
+		}
 		err = errors.Join(err, r.sendToProvider(port.network, encodeIPv6Announcement(endpoint{ip, port.mac}, flags)))
 	}
 	return err

@@ -48,6 +48,7 @@ func newIPv6Samples() (flows []flow.Flow) {
 	subnet := entry.IPv6Prefix{IP: entry.IPv6{High: host.IP.High}, Length: 63}
 	for _, declared := range []interface{ Encode() entry.Entry }{
 		entry.IPv6Neighbor{IP: host.IP, MAC: mac, Owner: 1, Tenant: network, IsFixed: true}, entry.IPv6LocalNeighbor{Network: network, IP: host.IP, MAC: mac},
+		entry.LinkLocalAlias{Slot: 1, Alias: entry.MAC(mac).ComputeLinkLocalAlias(), InterfaceMAC: mac},
 		entry.IPv6Interface{Network: network, MAC: mac}, entry.IPv6Route{Destination: subnet, Connected: true, Network: network}, entry.IPv6Link{MTU: 65535, IsProvider: true},
 		entry.IPv6Port{Slot: slot, MAC: mac, IsForeign: true, ArrivalNetwork: network}, entry.IPv6Port{Slot: 1, MAC: mac, IsUnfiltered: true},
 		entry.IPv6Source{Slot: slot, Prefix: host, MAC: mac, SelectsMAC: true}, entry.IPv6Source{Slot: slot, Index: 512, Prefix: subnet, MAC: mac, IsPair: true, SelectsMAC: true},
