@@ -141,7 +141,11 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 
 ## Bug records
 
+- [A backup replaced a symbolic link without a target](backup-replaces-a-dangling-link.md)
+- [A large router made every checkpoint and backup unreadable](oversized-values.md)
 - [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
+- [A tenant took addresses through its MAC or its gateway](claimed-addresses.md)
+- [An adoption left the agent's saved input unreadable](input-after-an-adoption.md)
 - [An answer that crossed a claim displaced the new holder](crossed-claims.md)
 - [Intermittent failures of the tests with real controllers](stalls-in-cluster-tests.md)
 - [`member remove` skipped its check in a star](removal-without-a-check.md)
