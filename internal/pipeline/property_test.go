@@ -29,7 +29,8 @@ func generateViews(t *testing.T, seed uint64) map[string][][]entry.Record {
 	generator, state := intenttest.NewGeneratorAt(seed, intent.FeatureVersion1), intent.NewStateAt(intent.FeatureVersion1)
 	views := map[string][][]entry.Record{}
 	for index := range historyLength {
-		if version := map[int]uint32{historyLength / 4: intent.FeatureVersion2, historyLength / 3: intent.FeatureVersion3, historyLength / 2: intent.FeatureVersion4, historyLength * 3 / 4: intent.FeatureVersion5}[index]; version != 0 {
+		if version := map[int]uint32{historyLength / 4: intent.FeatureVersion2, historyLength / 3: intent.FeatureVersion3, historyLength / 2: intent.FeatureVersion4, historyLength * 3 / 4: intent.FeatureVersion5,
+			historyLength * 7 / 8: intent.FeatureVersion6}[index]; version != 0 {
 			state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(version))
 		}
 		require.Nil(t, intenttest.Apply(state, generator.GenerateValidRequest()).Result.Error)

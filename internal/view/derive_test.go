@@ -56,6 +56,11 @@ func TestDerivedUpdatesEqualCompute(t *testing.T) {
 						continue
 					}
 					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(intent.FeatureVersion5)).Changes, &update)
+				case 7*seed + 490:
+					if state.Snapshot().GetFeatureVersion() != intent.FeatureVersion5 {
+						continue
+					}
+					view.DeriveUpdate(state.Apply(state.GetVersion()+1, time.Time{}, generator.RaiseFeatureVersion(intent.FeatureVersion6)).Changes, &update)
 				case 597:
 					view.DeriveUpdate(intenttest.Apply(state, intenttest.NewMixedRouterRequest()).Changes, &update)
 				case 598:
