@@ -67,8 +67,8 @@ type Config struct {
 type SimulatedCPU interface {
 	// GetCPUTime returns the CPU time that the controller has used.
 	GetCPUTime() time.Duration
-	// ChargeTransactions blocks the apply loop for the time that transactionCount transactions take.
-	ChargeTransactions(transactionCount int)
+	// ChargeTransaction blocks the apply loop for the time that a transaction takes. A repeated request reaches no switch.
+	ChargeTransaction(reachesSwitches bool)
 }
 
 // Validate checks the values that need no file or socket. Run calls it too.

@@ -179,7 +179,9 @@ func startNode(ctx context.Context, config consensus.Config) (*consensus.Node, e
 
 func (c *controller) recordExecutions(executions ...admission.Execution) {
 	if c.config.SimulatedCPU != nil {
-		c.config.SimulatedCPU.ChargeTransactions(len(executions))
+		for _, execution := range executions {
+			c.config.SimulatedCPU.ChargeTransaction(execution.Cost.SwitchCount > 0)
+		}
 	}
 	c.writes.Scheduler.RecordExecutions(executions...)
 }

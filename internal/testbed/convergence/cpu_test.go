@@ -61,10 +61,12 @@ func (m *cpuModel) waitForCore() {
 
 func (m *cpuModel) GetCPUTime() time.Duration { return time.Duration(m.usedTime.Load()) }
 
-func (m *cpuModel) ChargeTransactions(transactionCount int) {
-	for ; transactionCount > 0 && m.slowdownPercent.Load() != 0; transactionCount-- {
-		m.compute(transactionCost + time.Duration(m.countAgents())*transactionCostPerAgent)
+func (m *cpuModel) ChargeTransaction(reachesSwitches bool) {
+	cost := transactionCost
+	if reachesSwitches && m.slowdownPercent.Load() != 0 {
+		cost += time.Duration(m.countAgents()) * transactionCostPerAgent
 	}
+	m.compute(cost)
 }
 
 // meteredNetwork charges cpu for the handshakes and the writes of accepted connections, and for the agents' datagrams.
