@@ -147,11 +147,14 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A tenant took addresses through its MAC or its gateway](claimed-addresses.md)
 - [An adoption left the agent's saved input unreadable](input-after-an-adoption.md)
 - [An answer that crossed a claim displaced the new holder](crossed-claims.md)
+- [An empty or half-loaded Neutron database deleted the intent](neutron-incomplete-database.md)
 - [Intermittent failures of the tests with real controllers](stalls-in-cluster-tests.md)
 - [`member remove` skipped its check in a star](removal-without-a-check.md)
 - [`member replace` refused non-voters and accepted a mistyped name](replacement-roles.md)
 - [`restore` made a revoked identity a voter](restore-with-revoked-member.md)
 - [A guest drove the BFD session of its interface mark](guest-drives-interface-mark.md)
+- [A Neutron worker kept its lease without progress](neutron-lease-without-progress.md)
+- [One Neutron resource stopped the writes of all projects](neutron-one-resource-stops-all.md)
 - [Single packets that a shared miss meter drops](shared-miss-meters.md)
 - [`status` hid the surviving disk](status-of-an-empty-disk.md)
 - [Tests with real packets failed when a process stalled](stalls-in-packet-tests.md)

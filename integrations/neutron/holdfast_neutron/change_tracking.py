@@ -30,6 +30,7 @@ from holdfast_neutron.kinds import (
     create_keys,
     group_ids,
 )
+from holdfast_neutron.spelling import normalize_id
 
 # A subnet is part of its network's resource.
 SUBNET = "subnet"
@@ -108,10 +109,19 @@ def get_changes(session: Session) -> TransactionChanges:
     return changes
 
 
+def get_table(row: Any) -> Any:
+    """Returns the reader's copy of row's table, or None."""
+    return reader.TABLES.get(row.__table__.name) if hasattr(row, "__table__") else None
+
+
+def create_key(kind: str, row: Any, id_column: str) -> Key:
+    return Key(kind, normalize_id(getattr(row, id_column) or ""))
+
+
 def iterate_tracked_rows(rows: Any) -> Iterator[tuple[Any, Source, Key]]:
     for row in rows:
-        if source := SOURCES.get(getattr(row, "__table__", None)):
-            yield row, source, Key(source.kind, getattr(row, source.id_column))
+        if source := SOURCES.get(get_table(row)):
+            yield row, source, create_key(source.kind, row, source.id_column)
 
 
 def record_flushed_rows(session: Session, _flush_context: Any) -> None:
@@ -121,21 +131,21 @@ def record_flushed_rows(session: Session, _flush_context: Any) -> None:
         if source.is_deletion_validated if is_deleted else source.is_validated:
             changes.to_validate.add(key)
         if source.access_owner:
-            changes.access_changed.add(Key(source.access_owner[0], getattr(row, source.access_owner[1])))
+            changes.access_changed.add(create_key(source.access_owner[0], row, source.access_owner[1]))
 
     for row, source, key in iterate_tracked_rows(session.new):
         record_row(row, source, key)
         if source.id_column == "id":
             get_changes(session).created.add(key)
-        elif row.__table__ is reader.subnets:
-            get_changes(session).created_subnets.add((row.network_id, row.ip_version))
+        elif get_table(row) is reader.subnets:
+            get_changes(session).created_subnets.add((key.id, row.ip_version))
     for row, source, key in iterate_tracked_rows(session.deleted):
         record_row(row, source, key, is_deleted=True)
         if source.id_column == "id":
             get_changes(session).deleted.add(key)
-        if row.__table__ is reader.ports:
+        if get_table(row) is reader.ports:
             get_changes(session).deleted_port_network_ids.add(row.network_id)
-        elif row.__table__ is reader.pairs:
+        elif get_table(row) is reader.pairs:
             get_changes(session).released_addresses.add(str(row.ip_address).removesuffix("/32"))
     for row, source, key in iterate_tracked_rows(session.dirty):
         state = sa.inspect(row)
@@ -153,7 +163,7 @@ def record_flushed_rows(session: Session, _flush_context: Any) -> None:
 
 def record_floating_ip_update(_resource: str, _event: str, _trigger: Any, payload: Any) -> None:
     """Deleting a port disassociates its floating IPs with an UPDATE statement, which no flush sees."""
-    get_changes(payload.context.session).changed.add(Key(FLOATING_IP, payload.desired_state.id))
+    get_changes(payload.context.session).changed.add(create_key(FLOATING_IP, payload.desired_state, "id"))
 
 
 def submit_changes(session: Session) -> None:

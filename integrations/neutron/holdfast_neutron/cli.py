@@ -1,5 +1,6 @@
 """The command holdfast-neutron."""
 
+import contextlib
 import gc
 import multiprocessing
 import os
@@ -10,14 +11,15 @@ from collections.abc import Sequence
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from typing import Any
 
+import sqlalchemy as sa
 from oslo_config import cfg
 from oslo_db import exception as db_exception
 from oslo_db import options as db_options
 from sqlalchemy import exc as sqlalchemy_exceptions
 
-from holdfast_neutron import change_queue, comparison, config, kinds, lease, rejections, synchronizer, tables
+from holdfast_neutron import change_queue, comparison, config, guard, health, kinds, lease, rejections, synchronizer, tables
 from holdfast_neutron.client import RejectedError, UnavailableError
-from holdfast_neutron.deployment import Deployment, open_deployment
+from holdfast_neutron.deployment import Deployment, read_deployment
 from holdfast_neutron.difference import Difference
 
 EXIT_SUCCESS, EXIT_DIFFERENT, EXIT_FAILURE = 0, 1, 2
@@ -26,7 +28,25 @@ MAX_CONFIRMED_DIFFERENCES = 20_000
 POLL_INTERVAL_SECONDS = 0.2
 # A call outlasts a failover. The workers repeat their whole task instead.
 RETRY_SECONDS = 30
-FAILURES = (cfg.Error, ValueError, UnavailableError, RejectedError, db_exception.DBError, sqlalchemy_exceptions.SQLAlchemyError)
+# repair fails if the queue does not advance for this long.
+DRAIN_TIMEOUT_SECONDS = 180
+FAILURES = (
+    *(cfg.Error, ValueError, UnavailableError, RejectedError, db_exception.DBError, sqlalchemy_exceptions.SQLAlchemyError),
+    *(guard.IncompleteDatabaseError, guard.ReplacedDatabaseError),
+)
+
+
+def open_deployment(*, assume_complete: bool) -> Deployment:
+    client, engine = config.create_client(RETRY_SECONDS), tables.create_engine_with_timeouts()
+    with engine.begin() as connection:
+        # This fails for a database that no server has used.
+        tables.get_variable(connection, tables.DEPLOYMENT_ID)
+        has_markers = sa.inspect(connection).has_table(tables.first_marker.name)
+    if assume_complete or not has_markers:
+        # The previous release has fewer tables and variables.
+        tables.create_tables(engine)
+        (guard.reset_markers if assume_complete else guard.create_markers)(engine)
+    return read_deployment(engine, client)
 
 
 def print_differences(differences: Sequence[Difference], suffix: str) -> None:
@@ -35,7 +55,7 @@ def print_differences(differences: Sequence[Difference], suffix: str) -> None:
     print(f"{len(differences)} {'difference' if len(differences) == 1 else 'differences'} {suffix}")
 
 
-def compare_ports() -> list[Difference]:
+def compare_ports(deployment_id: str) -> list[Difference]:
     """Runs in a child process, which ends with its parent."""
 
     def exit_with_parent() -> None:
@@ -45,7 +65,8 @@ def compare_ports() -> list[Difference]:
 
     threading.Thread(target=exit_with_parent, daemon=True).start()
     try:
-        return list(comparison.find_differences(open_deployment(RETRY_SECONDS), [kinds.PORT]))
+        deployment = Deployment(tables.create_engine_with_timeouts(), config.create_client(RETRY_SECONDS), deployment_id)
+        return list(comparison.find_differences(deployment, [kinds.PORT]))
     except FAILURES as error:
         # Not all of these can be unpickled.
         raise UnavailableError(str(error)) from error
@@ -56,7 +77,7 @@ def compare_all_kinds(deployment: Deployment) -> list[Difference]:
     # The child must not inherit a connection.
     deployment.engine.dispose()
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
-        port_differences = executor.submit(compare_ports)
+        port_differences = executor.submit(compare_ports, deployment.id)
         differences = list(comparison.find_differences(deployment, [kind for kind in kinds.KINDS if kind != kinds.PORT]))
         return differences + port_differences.result()
 
@@ -78,25 +99,36 @@ def run_diff(deployment: Deployment) -> int:
 def run_repair(deployment: Deployment) -> int:
     """Make Holdfast's resources equal to Neutron's. Exit with 1 if Holdfast rejects some."""
     differences = compare_all_kinds(deployment)
+    if not cfg.CONF.command.assume_complete:
+        comparison.check_differences(deployment, differences)
     print_differences(differences, "to repair")
     comparison.queue_repairs(deployment, differences)
     drain_queue(deployment)
+    with deployment.connect_without_transaction() as connection:
+        tables.set_variable(connection, tables.COMPARISON_ERROR, "")
     return print_rejections(deployment)
 
 
 def drain_queue(deployment: Deployment) -> None:
-    """Waits until the changes that are queued now are written. It writes them itself if no worker runs."""
-    with deployment.engine.begin() as connection:
+    """Waits until the changes that are queued now are written. It writes them itself if no worker makes progress."""
+    with deployment.open_transaction() as connection:
         last_sequence = change_queue.find_last_sequence(connection)
     intent_lease = lease.Lease(deployment.engine, tables.INTENT_LEASE)
+    previous_sequence, deadline = None, 0.0
     try:
         while True:
-            with deployment.engine.begin() as connection:
-                if all(sequence > last_sequence for sequence in change_queue.read_keys(connection, change_queue.INTENT, 1)):
-                    return
+            with deployment.open_transaction() as connection:
+                sequence = min(change_queue.read_keys(connection, change_queue.INTENT, 1), default=None)
+            if sequence is None or sequence > last_sequence:
+                return
+            if sequence != previous_sequence:
+                previous_sequence, deadline = sequence, time.monotonic() + DRAIN_TIMEOUT_SECONDS
+            elif time.monotonic() >= deadline:
+                raise UnavailableError(f"the intent queue has not advanced for {DRAIN_TIMEOUT_SECONDS} s, and keeps the repairs")
             intent_lease.renew_or_acquire()
             if intent_lease.is_held:
-                synchronizer.synchronize_batch(deployment)
+                with contextlib.suppress(lease.LeaseLostError):
+                    synchronizer.synchronize_batch(deployment.bind_lease(intent_lease))
             else:
                 time.sleep(POLL_INTERVAL_SECONDS)
     finally:
@@ -104,7 +136,7 @@ def drain_queue(deployment: Deployment) -> None:
 
 
 def print_rejections(deployment: Deployment) -> int:
-    with deployment.engine.begin() as connection:
+    with deployment.open_transaction() as connection:
         rejected = rejections.read_rejections(connection)
     for key, rejection in sorted(rejected.items()):
         print(f"rejected: {key.kind} {key.id}: {rejection.message}")
@@ -112,22 +144,31 @@ def print_rejections(deployment: Deployment) -> int:
 
 
 def run_status(deployment: Deployment) -> int:
-    """Print the queues, the workers and the rejected writes. Exit with 1 during an outage, or if writes are rejected."""
+    """Print the queues, the workers and the rejected writes. Exit with 1 if anything is stuck or rejected."""
     print(f"deployment: {deployment.id}")
-    with deployment.engine.begin() as connection:
+    stuck_queues = health.find_stuck_queues(deployment)
+    with deployment.open_transaction() as connection:
         for queue, lease_name in ((change_queue.INTENT, tables.INTENT_LEASE), (change_queue.STATUS, tables.STATUS_LEASE)):
-            holder = tables.get_variable(connection, lease_name).split()
-            print(f"{queue} worker: {f'process {holder[1]} on {holder[0]}' if holder else 'none'}")
+            holder = lease.parse_holder(tables.get_variable(connection, lease_name))
+            print(f"{queue} worker: {f'process {holder.pid} on {holder.host}' if holder.host else 'none'}")
             print(f"{queue} queue: {change_queue.count_rows(connection, queue)}")
         print(f"events for Nova: {change_queue.count_rows(connection, change_queue.NOVA)}")
-        outage = tables.get_variable(connection, tables.OUTAGE)
+        outage, comparison_error = (tables.get_variable(connection, name) for name in (tables.OUTAGE, tables.COMPARISON_ERROR))
     print(f"outage: {outage or 'none'}")
-    return print_rejections(deployment) or (EXIT_DIFFERENT if outage else EXIT_SUCCESS)
+    for queue, cause in stuck_queues.items():
+        print(f"stuck: {queue} queue: {cause}")
+    if comparison_error:
+        print(f"stuck: comparison: {comparison_error}")
+    return print_rejections(deployment) or (EXIT_DIFFERENT if outage or stuck_queues or comparison_error else EXIT_SUCCESS)
 
 
 def add_commands(subparsers: Any) -> None:
     for name, function in {"diff": run_diff, "repair": run_repair, "status": run_status}.items():
-        subparsers.add_parser(name, help=function.__doc__).set_defaults(run_command=function)
+        parser = subparsers.add_parser(name, help=function.__doc__)
+        parser.set_defaults(run_command=function, assume_complete=False)
+        if function is run_repair:
+            help_text = "Treat Neutron's database as complete, and delete from Holdfast whatever it lacks."
+            parser.add_argument("--assume-complete", action="store_true", help=help_text)
 
 
 def main() -> int:
@@ -139,7 +180,7 @@ def main() -> int:
     config.register_options()
     try:
         cfg.CONF(sys.argv[1:], project="neutron", prog="holdfast-neutron")
-        return int(cfg.CONF.command.run_command(open_deployment(RETRY_SECONDS)))
+        return int(cfg.CONF.command.run_command(open_deployment(assume_complete=cfg.CONF.command.assume_complete)))
     except (*FAILURES, BrokenExecutor) as error:
         print(f"holdfast-neutron: {error}", file=sys.stderr)
         return EXIT_FAILURE

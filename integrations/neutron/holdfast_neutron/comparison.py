@@ -1,5 +1,6 @@
 """Compares all of Neutron's database with Holdfast, one page at a time."""
 
+import functools
 import time
 import uuid
 from collections.abc import Collection, Iterator, Mapping
@@ -7,13 +8,17 @@ from collections.abc import Collection, Iterator, Mapping
 from oslo_log import log
 from sqlalchemy.engine import Connection
 
-from holdfast_neutron import change_queue, kinds, tables
+from holdfast_neutron import change_queue, guard, kinds, tables
 from holdfast_neutron.client import JSON, PAGE_SIZE
 from holdfast_neutron.deployment import Deployment
 from holdfast_neutron.difference import Difference, find_difference, get_dependency_rank, is_owned
+from holdfast_neutron.isolation import read_isolated
 from holdfast_neutron.kinds import Key
+from holdfast_neutron.spelling import escape_message, is_storable
 
 LOG = log.getLogger(__name__)
+# The delay before a comparison that has found the database incomplete is repeated.
+INCOMPLETE_RETRY_SECONDS = 60
 
 
 def find_differences(deployment: Deployment, compared_kinds: Collection[str] = tuple(kinds.KINDS)) -> Iterator[Difference]:
@@ -25,7 +30,7 @@ def find_differences(deployment: Deployment, compared_kinds: Collection[str] = t
 
 def iterate_pages(deployment: Deployment, kind: str) -> Iterator[Mapping[str, JSON | None]]:
     """Yields each ID that Neutron has, or owns in Holdfast, with Holdfast's resource."""
-    with deployment.engine.begin() as connection:
+    with deployment.open_transaction() as connection:
         unlisted_ids = kinds.list_ids(connection, kind)
     for page in deployment.client.list_pages(kind):
         resources = {
@@ -41,8 +46,8 @@ def iterate_pages(deployment: Deployment, kind: str) -> Iterator[Mapping[str, JS
 
 
 def compare_page(deployment: Deployment, kind: str, resources: Mapping[str, JSON | None]) -> list[Difference]:
-    with tables.open_snapshot(deployment.engine) as connection:
-        records = kinds.KINDS[kind].load_records(connection, resources)
+    with deployment.open_snapshot() as connection:
+        records = read_isolated(functools.partial(kinds.KINDS[kind].load_records, connection), resources)
     labels = deployment.owner_labels
     differences = (
         find_difference(Key(kind, resource_id), records.get(resource_id), resource, labels)
@@ -53,19 +58,27 @@ def compare_page(deployment: Deployment, kind: str, resources: Mapping[str, JSON
 
 def confirm_differences(deployment: Deployment, keys: Collection[Key]) -> list[Difference]:
     """Compares keys again, and marks the differences that a queued change explains."""
-    with tables.open_snapshot(deployment.engine) as connection:
+    with deployment.open_snapshot() as connection:
         queued_keys = set(change_queue.read_keys(connection, change_queue.INTENT).values())
-        records = kinds.load_records(connection, keys)
+        records = kinds.load_isolated_records(connection, keys)
     return [
         difference._replace(description=f"{difference.description} (queued)") if difference.key in queued_keys else difference
         for difference in deployment.fetch_differences(keys, records)
     ]
 
 
+def check_differences(deployment: Deployment, differences: Collection[Difference]) -> None:
+    """No request has caused these differences. Raises IncompleteDatabaseError if lost rows may have."""
+    if any(difference.operation for difference in differences):
+        deleted_kinds = {difference.key.kind for difference in differences if "delete" in (difference.operation or {})}
+        with deployment.open_snapshot() as connection:
+            guard.check_integrity(connection, deleted_kinds)
+
+
 def queue_repairs(deployment: Deployment, differences: Collection[Difference]) -> None:
     """The synchronizer compares each key again before it writes, so a stale difference is harmless."""
-    keys = (difference.key for difference in sorted(differences, key=get_dependency_rank))
-    with tables.connect_without_transaction(deployment.engine) as connection:
+    keys = (difference.key for difference in sorted(differences, key=get_dependency_rank) if is_storable(difference.key.id))
+    with deployment.connect_without_transaction() as connection:
         change_queue.add_keys(connection, change_queue.INTENT, keys)
 
 
@@ -75,12 +88,22 @@ def request_comparison(connection: Connection) -> None:
 
 
 def repair_if_due(deployment: Deployment, interval_seconds: float) -> None:
-    with deployment.engine.begin() as connection:
+    with deployment.open_transaction() as connection:
         compared_at = tables.get_variable(connection, tables.COMPARED_AT)
     if abs(time.time() - float(compared_at.split()[0])) < interval_seconds:
         return
-    differences = list(find_differences(deployment))
-    queue_repairs(deployment, differences)
+    try:
+        differences = list(find_differences(deployment))
+        check_differences(deployment, differences)
+        queue_repairs(deployment, differences)
+    except Exception as error:
+        with deployment.connect_without_transaction() as connection:
+            tables.set_variable(connection, tables.COMPARISON_ERROR, escape_message(str(error) or repr(error)))
+            if isinstance(error, guard.IncompleteDatabaseError):
+                postponed_at = time.time() - max(interval_seconds - INCOMPLETE_RETRY_SECONDS, 0)
+                tables.replace_variable(connection, tables.COMPARED_AT, compared_at, str(postponed_at))
+        raise
     LOG.info("Compared Neutron with Holdfast, and queued %d differences", len(differences))
-    with tables.connect_without_transaction(deployment.engine) as connection:
+    with deployment.connect_without_transaction() as connection:
+        tables.set_variable(connection, tables.COMPARISON_ERROR, "")
         tables.replace_variable(connection, tables.COMPARED_AT, compared_at, str(time.time()))

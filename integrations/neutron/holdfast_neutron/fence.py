@@ -17,19 +17,27 @@ from holdfast_neutron.deployment import Deployment
 LOG = log.getLogger(__name__)
 
 
+def get_group_id(deployment: Deployment) -> str:
+    return f"neutron-{deployment.id}-fence"
+
+
+def fetch_version(deployment: Deployment) -> int:
+    resource = deployment.client.get_resource(kinds.SECURITY_GROUP, get_group_id(deployment))
+    return int(resource["version"]) if resource else 0
+
+
 class Fence:
     def __init__(self, deployment: Deployment) -> None:
         """Reads the version. If Holdfast has lost writes, as after a restore, it requests a full comparison."""
         self._client = deployment.client
         # A group without ports is on no switch. It lacks the owner's label, so that a comparison skips it.
-        self._group = {"id": f"neutron-{deployment.id}-fence", "tenant": "neutron"}
-        with deployment.engine.begin() as connection:
+        self._group = {"id": get_group_id(deployment), "tenant": "neutron"}
+        with deployment.open_transaction() as connection:
             recorded_version = int(tables.get_variable(connection, tables.FENCE_VERSION))
-        resource = self._client.get_resource(kinds.SECURITY_GROUP, self._group["id"])
-        self._version = int(resource["version"]) if resource else 0
+        self._version = fetch_version(deployment)
         if self._version < recorded_version:
             LOG.warning("Holdfast has lost writes: the fence has version %d, expected %d", self._version, recorded_version)
-            with tables.connect_without_transaction(deployment.engine) as connection:
+            with deployment.connect_without_transaction() as connection:
                 comparison.request_comparison(connection)
                 self.record_version(connection)
 

@@ -8,6 +8,7 @@ from holdfast_neutron.client import JSON, RejectedError
 from holdfast_neutron.deployment import Deployment
 from holdfast_neutron.difference import is_owned
 from holdfast_neutron.gateway_hosts import GatewayHost
+from holdfast_neutron.spelling import is_storable
 
 LOG = log.getLogger(__name__)
 HYPERVISOR = "hypervisor"
@@ -44,7 +45,7 @@ class HypervisorRegistrar:
             if operation and self._register_hypervisor(hypervisor_id, operation):
                 hypervisors[hypervisor_id] = operation["put"][HYPERVISOR]
         self._store_gateway_hosts(hypervisors, agents)
-        self._store_ids(set(hypervisors))
+        self._store_ids(set(filter(is_storable, hypervisors)))
 
     def _register_hypervisor(self, hypervisor_id: str, operation: JSON) -> bool:
         try:
@@ -59,7 +60,7 @@ class HypervisorRegistrar:
 
     def _store_ids(self, ids: set[str]) -> None:
         table = tables.hypervisors
-        with self._deployment.engine.begin() as connection:
+        with self._deployment.open_transaction() as connection:
             stored_ids = set(connection.execute(sa.select(table.c.id)).scalars())
             if removed_ids := stored_ids - ids:
                 connection.execute(table.delete().where(table.c.id.in_(removed_ids)))
@@ -69,15 +70,15 @@ class HypervisorRegistrar:
             change_queue.add_keys(connection, change_queue.INTENT, kinds.create_keys(kinds.PORT, port_ids))
 
     def _store_gateway_hosts(self, hypervisors: dict[str, JSON], agents: list[JSON]) -> None:
-        table, engine = tables.gateway_hosts, self._deployment.engine
-        with engine.begin() as connection:
+        table = tables.gateway_hosts
+        with self._deployment.open_transaction() as connection:
             stored = {GatewayHost(*row) for row in connection.execute(sa.select(table))}
-        hosts = gateway_hosts.select_hosts(hypervisors, agents, stored)
+        hosts = {host for host in gateway_hosts.select_hosts(hypervisors, agents, stored) if all(map(is_storable, host))}
         if hosts == stored:
             return
         routers = self._list_routers(stored ^ hosts)
         router_ids = gateway_hosts.find_affected_routers(routers, stored, hosts)
-        with engine.begin() as connection:
+        with self._deployment.open_transaction() as connection:
             if removed := stored - hosts:
                 connection.execute(table.delete().where(sa.tuple_(*table.c).in_([tuple(host) for host in removed])))
             if added := hosts - stored:
@@ -85,11 +86,11 @@ class HypervisorRegistrar:
             change_queue.add_keys(connection, change_queue.INTENT, kinds.create_keys(kinds.ROUTER, router_ids))
         # A gateway that was set meanwhile may have been written with the former hosts.
         late_ids = {router_id for router_id, _ in self._list_routers(stored ^ hosts) - routers}
-        with tables.connect_without_transaction(engine) as connection:
+        with self._deployment.connect_without_transaction() as connection:
             change_queue.add_keys(connection, change_queue.INTENT, kinds.create_keys(kinds.ROUTER, late_ids))
 
     def _list_routers(self, hosts: set[GatewayHost]) -> set[tuple[str, str]]:
         """Returns the ID and the physical network of each router with a gateway in a physical network of hosts."""
         names = {host.physical_network for host in hosts}
-        with self._deployment.engine.begin() as connection:
+        with self._deployment.open_transaction() as connection:
             return {(row[0], row[1]) for row in reader.fetch_rows(connection, reader.GATEWAY_ROUTERS_OF_PHYSICAL_NETWORKS, names)}

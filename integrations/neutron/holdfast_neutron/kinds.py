@@ -1,5 +1,6 @@
 """The kinds of resource. Each Neutron record becomes at most one Holdfast resource, with the same ID."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any, NamedTuple
@@ -9,6 +10,7 @@ from sqlalchemy.engine import Connection
 
 from holdfast_neutron import reader, translation
 from holdfast_neutron.client import JSON
+from holdfast_neutron.isolation import read_isolated
 
 NETWORK, PORT, ROUTER, FLOATING_IP = "network", "port", "router", "floating_ip"
 SECURITY_GROUP, SECURITY_RULE = "security_group", "security_rule"
@@ -37,7 +39,7 @@ KINDS = {
         reader.ports,
         reader.load_ports,
         translation.translate_port,
-        (reader.ports.c.device_owner.notin_(translation.ROUTING_DEVICE_OWNERS),),
+        (~reader.match_device_owner(reader.ports, *translation.ROUTING_DEVICE_OWNERS),),
     ),
     FLOATING_IP: Kind(reader.floating_ips, reader.load_floating_ips, translation.translate_floating_ip),
 }
@@ -64,4 +66,13 @@ def load_records(connection: Connection, keys: Iterable[Key]) -> dict[Key, Any]:
         Key(kind, resource_id): record
         for kind, ids in group_ids(keys).items()
         for resource_id, record in KINDS[kind].load_records(connection, ids).items()
+    }
+
+
+def load_isolated_records(connection: Connection, keys: Iterable[Key]) -> dict[Key, Any]:
+    """Unlike load_records, it returns a ReadFailure in place of each record that raises an exception."""
+    return {
+        Key(kind, resource_id): record
+        for kind, ids in group_ids(keys).items()
+        for resource_id, record in read_isolated(functools.partial(KINDS[kind].load_records, connection), ids).items()
     }

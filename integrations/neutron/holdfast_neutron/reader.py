@@ -17,9 +17,10 @@ from sqlalchemy.engine import Connection
 
 from holdfast_neutron import config, records
 from holdfast_neutron.gateway_hosts import HostRing
+from holdfast_neutron.spelling import cast_to_bytes, copy_tables, is_storable
 from holdfast_neutron.tables import gateway_hosts, hypervisors
 
-TABLES = head.get_metadata().tables
+TABLES = copy_tables(head.get_metadata())
 networks, subnets, segments = TABLES["networks"], TABLES["subnets"], TABLES["networksegments"]
 external_networks, name_servers, subnet_routes = TABLES["externalnetworks"], TABLES["dnsnameservers"], TABLES["subnetroutes"]
 ports, allocations, pairs = TABLES["ports"], TABLES["ipallocations"], TABLES["allowedaddresspairs"]
@@ -29,13 +30,25 @@ routers, router_ports, router_routes = TABLES["routers"], TABLES["routerports"],
 floating_ips = TABLES["floatingips"]
 port_policies, network_policies = TABLES["qos_port_policy_bindings"], TABLES["qos_network_policy_bindings"]
 bandwidth_rules = TABLES["qos_bandwidth_limit_rules"]
+attributes = TABLES["standardattributes"]
+INTENT_TABLES = (
+    *(networks, subnets, segments, external_networks, name_servers, subnet_routes, ports, allocations, pairs, bindings),
+    *(port_security, groups, rules, memberships, routers, router_ports, router_routes, floating_ips),
+    *(port_policies, network_policies, bandwidth_rules),
+)
+
+
+def match_device_owner(table: Any, *device_owners: str) -> Any:
+    """The comparison is exact, as those of the translation and of Neutron are."""
+    return cast_to_bytes(table.c.device_owner).in_([device_owner.encode() for device_owner in device_owners])
+
 
 IDS = sa.bindparam("ids", expanding=True)
-IS_INTERFACE = ports.c.device_owner == constants.DEVICE_OWNER_ROUTER_INTF
+IS_INTERFACE = match_device_owner(ports, constants.DEVICE_OWNER_ROUTER_INTF)
 IS_ENABLED = sa.and_(ports.c.admin_state_up, networks.c.admin_state_up)
 PORTS_WITH_NETWORKS = ports.join(networks, networks.c.id == ports.c.network_id)
 GATEWAY_PORTS = routers.join(
-    ports, sa.and_(ports.c.id == routers.c.gw_port_id, ports.c.device_owner == constants.DEVICE_OWNER_ROUTER_GW)
+    ports, sa.and_(ports.c.id == routers.c.gw_port_id, match_device_owner(ports, constants.DEVICE_OWNER_ROUTER_GW))
 )
 
 
@@ -145,7 +158,7 @@ def load_bindings(connection: Connection, ids: Collection[str]) -> dict[str, rec
     rows = fetch_rows(connection, BINDING_ROWS, ids)
     targets = {row.port_id: str(json.loads(row.profile).get("migrating_to") or "") for row in rows if row.profile}
     # MariaDB ignores letter case, and Holdfast does not. The tests for membership below are exact.
-    registered = fetch_ids(connection, REGISTERED_HOSTS, {row.host for row in rows}.union(targets.values()))
+    registered = fetch_ids(connection, REGISTERED_HOSTS, {row.host for row in rows}.union(filter(is_storable, targets.values())))
     result = {}
     for port_id, host, vnic_type, vif_type, _ in rows:
         target = targets.get(port_id, "")
@@ -159,9 +172,12 @@ GROUP_ROWS = select_columns(groups, "id project_id stateful").where(groups.c.id.
 PORT_PROJECT = sa.func.coalesce(sa.func.nullif(ports.c.project_id, ""), networks.c.project_id)
 MEMBERS = memberships.join(PORTS_WITH_NETWORKS, ports.c.id == memberships.c.port_id)
 RULES_WITH_GROUPS = rules.join(groups, groups.c.id == rules.c.security_group_id)
+# The last column keeps the union from merging projects whose IDs differ only in spelling.
 GROUP_USER_ROWS = sa.union(
-    sa.select(memberships.c.security_group_id, PORT_PROJECT).select_from(MEMBERS).where(memberships.c.security_group_id.in_(IDS)),
-    sa.select(rules.c.remote_group_id, groups.c.project_id)
+    sa.select(memberships.c.security_group_id, PORT_PROJECT, cast_to_bytes(PORT_PROJECT))
+    .select_from(MEMBERS)
+    .where(memberships.c.security_group_id.in_(IDS)),
+    sa.select(rules.c.remote_group_id, groups.c.project_id, cast_to_bytes(groups.c.project_id))
     .select_from(RULES_WITH_GROUPS)
     .where(rules.c.remote_group_id.in_(IDS)),
 )
@@ -169,7 +185,7 @@ GROUP_USER_ROWS = sa.union(
 
 def load_security_groups(connection: Connection, ids: Collection[str]) -> dict[str, records.SecurityGroup]:
     result = {row[0]: records.SecurityGroup(*row) for row in fetch_rows(connection, GROUP_ROWS, ids)}
-    for group_id, project_id in fetch_rows(connection, GROUP_USER_ROWS, result):
+    for group_id, project_id, _ in fetch_rows(connection, GROUP_USER_ROWS, result):
         result[group_id].user_project_ids.add(project_id)
     return result
 
@@ -254,7 +270,7 @@ FLOATING_IP_ROWS = (
         ports.c.device_owner, segments.c.network_type, sa.and_(floating_ports.c.admin_state_up, networks.c.admin_state_up)
     )
     .add_columns(
-        sa.and_(floating_allocations.c.port_id.isnot(None), floating_ports.c.device_owner == constants.DEVICE_OWNER_FLOATINGIP)
+        sa.and_(floating_allocations.c.port_id.isnot(None), match_device_owner(floating_ports, constants.DEVICE_OWNER_FLOATINGIP))
     )
     # Neutron keeps the association if an update removes the fixed IP from the port.
     .outerjoin_from(floating_ips, allocations, IS_FIXED_ALLOCATION)
@@ -317,7 +333,7 @@ FLOATING_IPS_OF_NETWORKS = (
 OUTSIDE_ADDRESSES = (
     sa.select(allocations.c.ip_address)
     .join(ports)
-    .where(allocations.c.ip_address.in_(IDS), ports.c.device_owner.in_(records.OUTSIDE_DEVICE_OWNERS))
+    .where(allocations.c.ip_address.in_(IDS), match_device_owner(ports, *records.OUTSIDE_DEVICE_OWNERS))
 )
 FLOATING_IPS_OF_PAIRS = sa.select(floating_ips.c.id).select_from(PAIRS_WITH_FLOATING_IPS).where(ports.c.id.in_(IDS))
 FLOATING_IPS_OF_ADDRESSES = (
@@ -340,10 +356,10 @@ used_groups = groups.alias()
 FOREIGN_GROUPS_OF_PORTS = (
     sa.select(used_groups.c.id)
     .select_from(MEMBERS.join(used_groups, used_groups.c.id == memberships.c.security_group_id))
-    .where(ports.c.id.in_(IDS), used_groups.c.project_id.is_distinct_from(PORT_PROJECT))
+    .where(ports.c.id.in_(IDS), cast_to_bytes(used_groups.c.project_id).is_distinct_from(cast_to_bytes(PORT_PROJECT)))
 )
 FOREIGN_GROUPS_OF_RULES = (
     sa.select(used_groups.c.id)
     .select_from(RULES_WITH_GROUPS.join(used_groups, used_groups.c.id == rules.c.remote_group_id))
-    .where(rules.c.id.in_(IDS), used_groups.c.project_id.is_distinct_from(groups.c.project_id))
+    .where(rules.c.id.in_(IDS), cast_to_bytes(used_groups.c.project_id).is_distinct_from(cast_to_bytes(groups.c.project_id)))
 )

@@ -8,6 +8,7 @@ import sqlalchemy as sa
 from sqlalchemy.engine import Connection
 
 from holdfast_neutron.kinds import Key
+from holdfast_neutron.spelling import escape_message
 from holdfast_neutron.tables import rejections
 
 MAX_RETRY_DELAY_SECONDS = 30
@@ -51,7 +52,7 @@ def record_outcomes(connection: Connection, keys: Collection[Key], messages: Map
     for key, message in messages.items():
         attempt_count = previous[key].attempt_count + (not has_backlog) if key in previous else 1
         retry_at = int(time.time()) + min(1 + attempt_count**2, MAX_RETRY_DELAY_SECONDS)
-        values = {"message": message, "attempt_count": attempt_count, "retry_at": retry_at}
+        values = {"message": escape_message(message), "attempt_count": attempt_count, "retry_at": retry_at}
         if not connection.execute(rejections.update().where(match_key(key)).values(values)).rowcount:
             connection.execute(rejections.insert().values(kind=key.kind, resource_id=key.id, **values))
 

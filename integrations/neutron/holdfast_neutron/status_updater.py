@@ -3,16 +3,19 @@
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+from oslo_log import log
 from sqlalchemy.engine import Connection
 
-from holdfast_neutron import change_queue, kinds, nova_events, reader, records, rejections, status_rules, tables, translation
+from holdfast_neutron import change_queue, kinds, nova_events, reader, records, rejections, status_rules, translation
 from holdfast_neutron.client import JSON
 from holdfast_neutron.deployment import Deployment
 from holdfast_neutron.difference import find_difference
+from holdfast_neutron.isolation import ReadFailure
 from holdfast_neutron.kinds import Key
 from holdfast_neutron.status_rules import PortReport
 from holdfast_neutron.status_writer import StatusChange, read_revisions, write_statuses
 
+LOG = log.getLogger(__name__)
 BATCH_SIZE = 500
 # The status of the first kind, or of its ports, depends on the resources of the second.
 DEPENDENCIES = (
@@ -25,15 +28,15 @@ DEPENDENCIES = (
 
 def update_batch(deployment: Deployment, reports: Mapping[str, PortReport]) -> bool:
     """Returns whether the batch was full. After an exception, the work is still queued."""
-    with tables.open_snapshot(deployment.engine) as connection:
+    with deployment.open_snapshot() as connection:
         queued = change_queue.read_keys(connection, change_queue.STATUS, BATCH_SIZE)
         if not queued:
             return False
         batch = StatusBatch(deployment, connection, set(queued.values()), reports)
     changes = batch.decide_changes()
-    with deployment.engine.begin() as connection:
+    with deployment.open_transaction() as connection:
         write_statuses(connection, changes)
-    with tables.connect_without_transaction(deployment.engine) as connection:
+    with deployment.connect_without_transaction() as connection:
         change_queue.delete_rows(connection, queued)
     return len(queued) == BATCH_SIZE
 
@@ -46,7 +49,9 @@ class StatusBatch:
         ids = kinds.group_ids(keys)
         for kind, statement, source_kind in DEPENDENCIES:
             keys = keys | kinds.create_keys(kind, reader.fetch_ids(connection, statement, ids[source_kind]))
-        self._records = kinds.load_records(connection, keys)
+        loaded = kinds.load_isolated_records(connection, keys)
+        # The synchronizer reports the others as rejected, and queues them again at each retry.
+        self._records = {key: record for key, record in loaded.items() if not isinstance(record, ReadFailure)}
         self._rejections = rejections.read_rejections(connection, keys)
         routers = [record for record in self._records.values() if isinstance(record, records.Router)]
         port_ids = [port.port_id for router in routers for port in (*router.interfaces, router.gateway) if port]
@@ -63,10 +68,16 @@ class StatusBatch:
         resources = self._deployment.fetch_resources(keys)
         changes = {}
         for record_key, record in self._records.items():
-            for key, current_status, status in self._decide_statuses(record_key, record, resources.get(record_key)):
-                if status != current_status:
-                    has_nova_event = isinstance(record, records.Port) and nova_events.has_event(record, status)
-                    changes[key] = StatusChange(key, status, self._revisions[key], has_nova_event)
+            resource = resources.get(record_key)
+            if isinstance(resource, ReadFailure):
+                resource = None
+            try:
+                for key, current_status, status in self._decide_statuses(record_key, record, resource):
+                    if status != current_status:
+                        has_nova_event = isinstance(record, records.Port) and nova_events.has_event(record, status)
+                        changes[key] = StatusChange(key, status, self._revisions[key], has_nova_event)
+            except Exception:
+                LOG.exception("Cannot decide the status of %s %s", *record_key)
         return list(changes.values())
 
     def _decide_statuses(self, key: Key, record: Any, resource: JSON | None) -> Iterator[tuple[Key, str, str]]:

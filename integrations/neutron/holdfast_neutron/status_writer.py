@@ -13,8 +13,8 @@ from sqlalchemy.engine import Connection
 
 from holdfast_neutron import change_queue, kinds, reader
 from holdfast_neutron.kinds import Key
+from holdfast_neutron.reader import attributes
 
-attributes = reader.TABLES["standardattributes"]
 # Neutron raises the revision number with every change of a resource, its binding included.
 REVISION_ROWS = sa.select(attributes.c.id, attributes.c.revision_number).where(attributes.c.id.in_(reader.IDS))
 FIRST_MARIADB_WITH_SKIP_LOCKED = (10, 6)

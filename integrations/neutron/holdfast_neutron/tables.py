@@ -7,10 +7,15 @@ from typing import Any
 
 import sqlalchemy as sa
 from neutron_lib.db import api as db_api
+from oslo_config import cfg
 from oslo_db import exception as db_exception
+from oslo_db.sqlalchemy import engines
 from sqlalchemy.engine import Connection, Engine
 
 METADATA = sa.MetaData()
+STATEMENT_TIMEOUT_SECONDS = 30
+# The server then ends the transaction, so that a process that is paused or cut off does not keep its locks.
+IDLE_TRANSACTION_TIMEOUT_SECONDS = 20
 
 
 def define_table(name: str, *columns: Any) -> Any:
@@ -51,26 +56,50 @@ locks = define_table(
     sa.Column("id", sa.Integer, primary_key=True, autoincrement=False),
     sa.Column("version", sa.BigInteger, nullable=False),
 )
-variables = define_table(
-    "holdfast_variables",
-    sa.Column("name", sa.String(64), primary_key=True),
-    sa.Column("value", sa.Text, nullable=False),
+# The names of the markers' tables sort before and after all of Neutron's: see guard.py.
+variables, first_marker, last_marker = (
+    define_table(name, sa.Column("name", sa.String(64), primary_key=True), sa.Column("value", sa.Text, nullable=False))
+    for name in ("holdfast_variables", "aaa_holdfast_marker", "zzz_holdfast_marker")
 )
 
 # The value of the label that marks this database's resources in Holdfast.
 DEPLOYMENT_ID = "deployment_id"
 # Why Holdfast accepts no writes, or the empty string.
 OUTAGE = "outage"
-INTENT_LEASE, STATUS_LEASE = "intent_lease", "status_lease"
+INTENT_LEASE, STATUS_LEASE, NOVA_LEASE = "intent_lease", "status_lease", "nova_lease"
+MARKER = "marker"
 # The version of the last write that is known to have succeeded.
 FENCE_VERSION = "fence_version"
 # The Unix time of the last full comparison, and optionally a nonce.
 COMPARED_AT = "compared_at"
-INITIAL_VALUES = {OUTAGE: "", INTENT_LEASE: "", STATUS_LEASE: "", FENCE_VERSION: "0", COMPARED_AT: "0"}
+# Why the last full comparison failed, or the empty string.
+COMPARISON_ERROR = "comparison_error"
+INITIAL_VALUES = dict.fromkeys((OUTAGE, INTENT_LEASE, STATUS_LEASE, NOVA_LEASE, COMPARISON_ERROR), "")
+INITIAL_VALUES |= {FENCE_VERSION: "0", COMPARED_AT: "0"}
 
 
 def get_engine() -> Engine:
     return db_api.get_context_manager().writer.get_engine()
+
+
+def create_engine_with_timeouts() -> Engine:
+    """Neutron's own engine waits for ever for a server that does not answer."""
+    url = get_engine().url
+    if url.get_driver_name() in ("pymysql", "mysqldb"):
+        timeouts = dict.fromkeys(("read_timeout", "write_timeout"), str(STATEMENT_TIMEOUT_SECONDS))
+        url = url.update_query_dict(timeouts | dict(url.query))
+    options = cfg.CONF.database
+    engine = engines.create_engine(
+        url, mysql_sql_mode=options.mysql_sql_mode, connection_recycle_time=options.connection_recycle_time, max_retries=0
+    )
+
+    @sa.event.listens_for(engine, "connect")
+    def limit_idle_transactions(connection: Any, _record: Any) -> None:
+        if getattr(engine.dialect, "is_mariadb", False):
+            with connection.cursor() as cursor:
+                cursor.execute(f"SET SESSION idle_transaction_timeout = {IDLE_TRANSACTION_TIMEOUT_SECONDS}")
+
+    return engine
 
 
 @contextlib.contextmanager

@@ -78,8 +78,11 @@ def get_sort_key(prefix: Prefix) -> tuple[int, int, int]:
 
 
 def format_address(text: str) -> str:
-    """Returns the spelling that Holdfast returns."""
-    return str(ipaddress.ip_address(text)) if get_ip_version(text) == 6 else text
+    """Returns the spelling that Holdfast returns, which is that of RFC 5952. Before Python 3.13, str differs from it."""
+    if get_ip_version(text) == 4:
+        return text
+    address = ipaddress.IPv6Address(text)
+    return f"::ffff:{address.ipv4_mapped}" if address.ipv4_mapped else str(address)
 
 
 def parse_mac(field_name: str, text: str) -> str:
@@ -320,7 +323,8 @@ def translate_security_rule(rule: records.SecurityRule) -> JSON:
     if rule.remote_group_id:
         fields["remote_group"] = rule.remote_group_id
     elif rule.remote_ip_prefix and (prefix := parse_prefix(rule.remote_ip_prefix)).prefixlen > 0:
-        fields["remote_cidr"] = str(prefix)
+        # No other field accepts an IPv4-mapped prefix.
+        fields["remote_cidr"] = f"{format_address(str(prefix.network_address))}/{prefix.prefixlen}"
     return fields
 
 

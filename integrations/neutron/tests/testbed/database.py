@@ -4,6 +4,7 @@ import sys
 
 import sqlalchemy as sa
 
+from holdfast_neutron import tables
 from holdfast_neutron.change_tracking import SOURCES
 from testbed.processes import get_directory, run_command, start_daemon, wait_until
 
@@ -30,6 +31,21 @@ class Database:
     def analyze_tables(self):
         """The statistics of a bulk load say that the tables are empty, and MariaDB then scans them for each page."""
         self.run_statement(f"USE neutron; ANALYZE TABLE standardattributes, {', '.join(table.name for table in SOURCES)}")
+
+    def dump_tables(self):
+        """Returns the statements that replace each table, by its name, in the order and the form of mariadb-dump."""
+        dump = {}
+        with tables.open_snapshot(self.engine) as connection:
+            for name in connection.exec_driver_sql("SHOW TABLES").scalars().all():
+                definition = connection.exec_driver_sql(f"SHOW CREATE TABLE {name}").one()[1]
+                rows = [connection.connection.escape(tuple(row)) for row in connection.exec_driver_sql(f"SELECT * FROM {name}")]
+                insertions = [f"INSERT INTO {name} VALUES {', '.join(rows)}"] if rows else []
+                dump[name] = [f"DROP TABLE IF EXISTS {name}", definition, *insertions]
+        return dump
+
+    def load_statements(self, statements):
+        script = ";\n".join(["SET foreign_key_checks = 0", *statements])
+        run_command(["mariadb", "--no-defaults", "--socket", self.socket, "neutron"], input=script)
 
     def wait_for_lock_waits(self, count):
         def count_waits():

@@ -13,6 +13,8 @@ class FakeNova(ThreadingHTTPServer):
     def __init__(self):
         super().__init__(("", NOVA_PORT), EventHandler)
         self.events, self.is_available, self.refusal_count = [], True, 0
+        # A request with an event for one of these ports gets the status 500, or no response.
+        self.failing_port_ids, self.unanswered_port_ids = set(), set()
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def list_plugged_events(self, port):
@@ -23,9 +25,15 @@ class FakeNova(ThreadingHTTPServer):
 class EventHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         events = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["events"]
-        if not self.server.is_available:
+        port_ids = {event["tag"] for event in events}
+        if port_ids & self.server.unanswered_port_ids:
             self.server.refusal_count += 1
-            self.send_body(503, b"{}")
+            # This returns when the client closes the connection.
+            self.rfile.read()
+            return
+        if not self.server.is_available or port_ids & self.server.failing_port_ids:
+            self.server.refusal_count += 1
+            self.send_body(500 if self.server.is_available else 503, b"{}")
             return
         self.server.events += events
         self.send_body(200, json.dumps({"events": [event | {"code": 200} for event in events]}).encode())

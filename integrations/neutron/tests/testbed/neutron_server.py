@@ -164,7 +164,7 @@ class NeutronServer:
         wait_until(f"{kind} {resource['id']} is {status}", lambda: self.get_resource(kind, resource)["status"] == status)
 
     def run_driver_command(self, command):
-        return run_command(["holdfast-neutron", "--config-file", self.config_file, command], check=False)
+        return run_command(["holdfast-neutron", "--config-file", self.config_file, *command.split()], check=False)
 
 
 def get_collection(kind):
