@@ -24,6 +24,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lags, is cut off or is recovering its disk."
 
+      - alert: HoldfastStateDiffers
+        expr: holdfast_state_differs == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not serve, because its state differs from another controller's or from its own before a restart. `holdfast status` says what it waits for."
+
+      - alert: HoldfastStateHasDiffered
+        expr: holdfast_differing_state_files > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has had a state that differed. Report the bug, and move away the file that `holdfast status` names."
+
       - alert: HoldfastControllerSuspected
         expr: max by (controller, cause) (holdfast_suspected) == 1
         for: 1m

@@ -171,6 +171,11 @@ func (a *applier) applyEntries(tasks []replica.Task) {
 		a.logBytes += int64(task.ByteCount + len(task.Entries)*entryOverheadBytes)
 	}
 	firstIndex, entryCount := entries[0].Index, len(entries)
+	for _, task := range tasks {
+		for _, proposal := range task.Proposals {
+			entries[proposal.Index-firstIndex].IsAwaited = true
+		}
+	}
 	finish := func(results [][]byte) {
 		defer a.unfinishedBatches.Done()
 		if len(results) != entryCount {
@@ -198,6 +203,9 @@ func (a *applier) applyEntries(tasks []replica.Task) {
 	task := tasks[len(tasks)-1]
 	a.lastEntry = task.Entries[len(task.Entries)-1]
 
+	if a.checkState() != nil {
+		return // The checkpoint and the log may be all that leads to the acknowledged state.
+	}
 	if a.isCheckpointDue(task.HasBacklog) && !a.isWritingCheckpoint.Swap(true) {
 		a.startCheckpoint()
 	} else if a.isIncrementDue() {
@@ -246,7 +254,7 @@ func (n *Node) waitForCheckpoint(ctx context.Context, isWorthwhile func() bool) 
 func (a *applier) startCheckpointIf(ctx context.Context, isWorthwhile func() bool) (index uint64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if isWorthwhile() && a.lastEntry != nil && ctx.Err() == nil && a.ctx.Err() == nil && !a.isWritingCheckpoint.Swap(true) {
+	if isWorthwhile() && a.lastEntry != nil && ctx.Err() == nil && a.ctx.Err() == nil && a.checkState() == nil && !a.isWritingCheckpoint.Swap(true) {
 		a.startCheckpoint()
 	}
 	return a.checkpointIndex.Load()
@@ -257,7 +265,7 @@ func (a *applier) startCheckpointIf(ctx context.Context, isWorthwhile func() boo
 func (a *applier) replaceCheckpoint(index uint64, cause error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.lastEntry == nil || a.ctx.Err() != nil || a.isWritingCheckpoint.Swap(true) {
+	if a.lastEntry == nil || a.ctx.Err() != nil || a.checkState() != nil || a.isWritingCheckpoint.Swap(true) {
 		return
 	}
 	a.config.Logger.Error("checkpoint is unusable; writing another", "index", index, "error", cause)

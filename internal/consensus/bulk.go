@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -34,7 +35,9 @@ func (h host) SendCheckpoint(name string, message *raftpb.Message) {
 		err := h.transferCheckpoint(name, message)
 		if err != nil && h.ctx.Err() == nil {
 			h.config.Logger.Warn("cannot send a checkpoint", "peer", name, "error", err)
-			h.verifyCheckpoint()
+			if !errors.Is(err, ErrStateDiffers) {
+				h.verifyCheckpoint()
+			}
 			_ = wait.Sleep(h.ctx, checkpointRetryDelay)
 		}
 		h.submit(func() { h.replica.ReportCheckpointSent(message.GetTo(), err == nil) })
@@ -50,6 +53,9 @@ func (n *Node) transferCheckpoint(name string, message *raftpb.Message) error {
 		return ErrClosed
 	}
 	message = n.refreshCheckpoint(name, message)
+	if err := n.checkState(); err != nil {
+		return err
+	}
 	file, size, err := n.directory.checkpoints.OpenFile(message.Snapshot.Metadata.GetIndex())
 	if err != nil {
 		return err

@@ -65,6 +65,8 @@ type Config struct {
 	// of the log takes two syncs, and leaves files that b605e35 can read even after a crash, and
 	// voters do not announce their syncs to each other. It must not block.
 	IsFeatureVersion5 func() bool
+	// StateChecker may be nil.
+	StateChecker StateChecker
 	// StateMachineReady, unless it is nil, must be closed before StateMachine is changed.
 	StateMachineReady <-chan struct{}
 	// GetWallTime stamps entries; nil means time.Now. No timer depends on it.

@@ -119,6 +119,7 @@ func Start(config Config) (*Node, error) {
 		Seeds:               config.Seeds,
 		ResumeOnReceipts:    config.ResumeOnReceipts,
 		IsFeatureVersion5:   config.IsFeatureVersion5,
+		StateDigests:        config.StateChecker,
 		IsPromotable:        (&promotionChecker{Node: n, checks: map[string]*promotionCheck{}}).isPromotable,
 	}, n.directory.disk, record)
 	n.directory.disk = replica.Disk{}

@@ -76,6 +76,9 @@ func (n *Node) admitProposal(proposal *replica.Proposal, finish func(Result, err
 	}
 	proposal.Finish = func(data []byte, err error) {
 		n.releaseRequest(len(proposal.Command))
+		if err == nil {
+			err = n.checkState()
+		}
 		finish(Result{Index: proposal.Index, Data: data}, err)
 	}
 	return true
@@ -91,6 +94,9 @@ func (n *Node) WaitForRead(ctx context.Context) (uint64, error) {
 		}
 		read := &replica.Read{Finish: func(index uint64, err error) {
 			n.releaseRequest(0)
+			if cause := n.checkState(); cause != nil {
+				err = replica.Refuse(cause)
+			}
 			finish(Result{Index: index}, err)
 		}}
 		n.submit(func() { n.replica.Read(read) })
@@ -106,6 +112,9 @@ func (n *Node) admitRequest(size int) error {
 	}
 	if n.ctx.Err() != nil {
 		return replica.Refuse(ErrClosed)
+	}
+	if err := n.checkState(); err != nil {
+		return replica.Refuse(err)
 	}
 	if count, bytes := n.pendingCount.Add(1), n.pendingBytes.Add(int64(size)); count > maxPendingCount || bytes > maxPendingBytes {
 		n.releaseRequest(size)
@@ -143,7 +152,7 @@ func (n *Node) waitForOutcome(ctx context.Context, start func(finish func(Result
 // GetReplicaLag returns the result of the periodic ReadIndex round. It is lock-free.
 func (n *Node) GetReplicaLag() ReplicaLag {
 	replicaLag, now := n.replicaLag.Load(), time.Since(n.startedAt)
-	if !replicaLag.IsValid {
+	if !replicaLag.IsValid || n.checkState() != nil {
 		return ReplicaLag{Staleness: neverCurrentStaleness, ExcessStaleness: neverCurrentStaleness}
 	}
 	result := ReplicaLag{Staleness: now - replicaLag.RoundStartedAt, Backlog: replicaLag.AnsweredRoundStartedAt - replicaLag.RoundStartedAt}

@@ -47,6 +47,8 @@ type Entry struct {
 	Time time.Time
 	// Command is nil for empty and membership entries. It must not be modified.
 	Command []byte
+	// IsAwaited says that this process has proposed the entry, and passes its result to the caller.
+	IsAwaited bool
 }
 
 // ApplyError is the value with which StateMachine.Apply panics at an entry that it

@@ -4,6 +4,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/consensus"
@@ -55,6 +58,7 @@ type controller struct {
 	callers               callerRegistry
 	denials               denialLog
 	reports               reportSender
+	states                stateComparison
 
 	audit auditState
 	// settingsChanged wakes followMembers.
@@ -71,10 +75,17 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	return restartWhileCorrupt(ctx, config.Logger, minCorruptionInterval, func() error { return runOnce(ctx, config) })
+	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
+	// Each replacement keeps a file, so one that recurs must not fill the disk at once.
+	for nextReplacementAt := (time.Time{}); ; nextReplacementAt = time.Now().Add(minCorruptionInterval) {
+		err := restartWhileCorrupt(ctx, config.Logger, minCorruptionInterval, func() error { return runOnce(ctx, config, nextReplacementAt) })
+		if !errors.Is(err, errStateReplaced) {
+			return err
+		}
+	}
 }
 
-func runOnce(ctx context.Context, config Config) error {
+func runOnce(ctx context.Context, config Config, nextReplacementAt time.Time) error {
 	network := sockets.GetNetwork(ctx)
 	sockets, err := openListeners(network, &config)
 	defer sockets.closeAll()
@@ -98,7 +109,7 @@ func runOnce(ctx context.Context, config Config) error {
 		Name: config.Name, DataDirectory: config.DataDirectory, RuntimeDirectory: config.RuntimeDirectory,
 		Listener: sockets.peer, Credentials: config.Credentials, Seeds: config.Seeds, PeerRoutes: config.PeerRoutes,
 		Egress: egressScheduler, ObserveSync: c.metrics.ObserveSync, GetCPUTime: getCPUTime, FileSystem: config.FileSystem,
-		StateMachine: c.machine, StateMachineReady: isAssembled, Logger: config.Logger, DialerAdapter: network.AdaptDialer,
+		StateMachine: c.machine, StateChecker: c.machine.Checker, StateMachineReady: isAssembled, Logger: config.Logger, DialerAdapter: network.AdaptDialer,
 		DisableFastElection: config.DisableFastElection, CheckpointLogBytes: config.CheckpointLogBytes,
 		FailureTimeout: config.FailureTimeout, HoldDown: config.Tuning.HoldDown, ResumeOnReceipts: config.ResumeOnReceipts,
 		GetDeliveryState: func(name string) (isAdvancing, isOverflowing bool) {
@@ -149,8 +160,10 @@ func runOnce(ctx context.Context, config Config) error {
 	c.initializePortStatus()
 	c.api = c.newAPIServer()
 	c.machine.Attach(statemachine.Observers{SessionServer: c.sessionServer, OnSettings: c.applySettings, OnExecutions: c.recordExecutions})
+	c.readStateRecord()
 	close(isAssembled)
-	return errors.Join(c.serve(ctx, sockets), c.node.Close())
+	defer c.startRecording()()
+	return errors.Join(c.serve(ctx, sockets, nextReplacementAt), c.node.Close())
 }
 
 // startNode is consensus.Start, which a stalled disk can block. If ctx ends
@@ -198,7 +211,7 @@ func (c *controller) getBacklog() (backlog, applyBacklog time.Duration) {
 
 // serve runs the listeners and the background loops. They outlive ctx, because
 // the controller keeps working during its handover.
-func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
+func (c *controller) serve(ctx context.Context, sockets listeners, nextReplacementAt time.Time) (err error) {
 	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -226,6 +239,8 @@ func (c *controller) serve(ctx context.Context, sockets listeners) (err error) {
 	tasks.Go(func() { c.publishZone(running) })
 	tasks.Go(func() { c.followReportRoutes(running) })
 	tasks.Go(func() { c.resignDrainedLeadership(running) })
+	tasks.Go(func() { c.runComparisons(running) })
+	tasks.Go(func() { stop(c.runReplacement(running, nextReplacementAt)) })
 	tasks.Go(func() { runPeriodically(running, agentVersionsInterval, c.reportAgentVersions) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleProgress) })
 	tasks.Go(func() { runPeriodically(running, sampleInterval, c.sampleCluster) })

@@ -34,11 +34,13 @@ func (c *controller) checkHealth() error {
 }
 
 func (c *controller) checkReady(status consensus.Status) error {
-	switch {
+	switch difference := c.machine.Checker.CheckState(); {
 	case c.stopping.Load():
 		return errors.New("the controller is shutting down")
 	case status.State != consensus.StateProven:
 		return fmt.Errorf("the controller is %s: %s", status.State, status.Detail)
+	case difference != nil:
+		return fmt.Errorf("the controller does not serve, because %w", difference)
 	case !c.hasCaughtUp() || protocol.IsLagging(c.node.GetReplicaLag().ExcessStaleness):
 		return errors.New("the replica is not current with a majority")
 	}
@@ -69,6 +71,8 @@ func (c *controller) collectMetrics(scrape monitor.Scrape) {
 	scrape.AddFlag("ready", "Whether the controller is proven, current and not shutting down.", c.checkReady(node) == nil)
 	scrape.AddFlag("is_leader", "Whether this controller leads.", node.Leader == node.Name)
 	scrape.AddFlag("recovering", "Whether the disk is unproven or the controller is rejoining.", node.State != consensus.StateProven)
+	scrape.AddFlag("state_differs", "Whether the controller has stopped serving because its state differs from another's, or from its own before a restart.", c.machine.Checker.CheckState() != nil)
+	scrape.AddGauge("differing_state_files", "Files in the data directory with a state that differed.", float64(len(*c.states.keptFiles.Load())))
 	c.collectSuspectMetrics(scrape, node.Members)
 	scrape.AddCounter("leader_changes", "Leaders that this process has seen.", node.LeaderChanges)
 	scrape.AddGauge("queued_transactions", "Transactions that wait because their tenant is above its share.", float64(c.writes.Scheduler.GetQueuedCount()))

@@ -44,13 +44,15 @@ func (s peerService) GetReport(ctx context.Context, call *connect.Request[peerap
 	}
 	sessionServer := s.sessionServer.GetStatistics()
 	report := &peerapi.Report{
-		Status:             s.getLocalStatus(),
-		SwitchWrites:       sessionServer.SwitchWrites,
-		TransactionCount:   s.machine.GetStatistics().TransactionCount,
-		ApplyLatencyCounts: s.metrics.GetApplyLatencyCounts(),
-		UnreachableVoters:  s.node.ListUnreachableVoters(),
-		Refusals:           s.describeRefusals(),
-		SilentSeeds:        s.node.ListSilentSeeds(),
+		Status:              s.getLocalStatus(),
+		SwitchWrites:        sessionServer.SwitchWrites,
+		TransactionCount:    s.machine.GetStatistics().TransactionCount,
+		ApplyLatencyCounts:  s.metrics.GetApplyLatencyCounts(),
+		UnreachableVoters:   s.node.ListUnreachableVoters(),
+		Refusals:            s.describeRefusals(),
+		SilentSeeds:         s.node.ListSilentSeeds(),
+		State:               s.answerStateQuery(call.Msg.State),
+		DifferingStateFiles: *s.states.keptFiles.Load(),
 	}
 	if sessionServer.Sessions > 0 {
 		report.BacklogAgeMs = new(uint32(s.sessionServer.GetBacklogAge().Milliseconds()))

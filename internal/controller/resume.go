@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ const resumeTimeout = 4 * time.Second
 // Resume is served before the replica has caught up, because nothing else can make it do so.
 func (s clusterService) Resume(ctx context.Context, call *connect.Request[holdfastv1.ResumeRequest]) (*connect.Response[holdfastv1.ResumeResponse], error) {
 	err := s.resume(ctx, call.Msg)
-	s.auditCall(ctx, "Resume", err)
+	s.auditCall(ctx, "Resume", err, slog.String("state_of", call.Msg.StateOf))
 	if err != nil {
 		return nil, err
 	}
@@ -32,8 +33,11 @@ func (s clusterService) resume(ctx context.Context, request *holdfastv1.ResumeRe
 	if err := s.checkCallerBeforeCatchUp(ctx); err != nil {
 		return err
 	}
-	if !request.DisksNotRestored {
-		return newError(connect.CodeInvalidArgument, "disks_not_restored must be true")
+	if request.DisksNotRestored == (request.StateOf != "") {
+		return newError(connect.CodeInvalidArgument, "disks_not_restored must be true, or else state_of must be set")
+	}
+	if request.StateOf != "" {
+		return s.chooseState(ctx, request.StateOf)
 	}
 	resumeContext, cancel := context.WithTimeout(ctx, resumeTimeout)
 	defer cancel()

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,7 @@ func (c *controller) newAPIServer() *apiserver.Server {
 	mux.Handle(api.NewSwitchServiceHandler(switchService{c}, options))
 	mux.Handle(api.NewQuotaServiceHandler(quotaService{c}, options))
 	mux.Handle(c.requireMember(peerapiconnect.NewPeerServiceHandler(peerService{c}, apiserver.HandlerOptions)))
+	mux.Handle(c.requireMember(peerapiconnect.NewStateServiceHandler(stateService{c}, apiserver.HandlerOptions)))
 	reflector := grpcreflect.NewStaticReflector(api.IntentServiceName, api.ClusterServiceName, api.SwitchServiceName, api.QuotaServiceName)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, apiserver.HandlerOptions))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, apiserver.HandlerOptions))
@@ -102,15 +104,19 @@ func (c *controller) newPolicies() map[string]apiserver.Policy {
 		peerapiconnect.PeerServiceListSwitchStatesProcedure: peerWait,
 		peerapiconnect.PeerServiceQuerySwitchesProcedure:    peerQuery,
 		peerapiconnect.PeerServiceListWitnessesProcedure:    peer,
+		peerapiconnect.StateServiceReadStateProcedure:       peerQuery,
+		peerapiconnect.StateServiceChooseStateProcedure:     peer,
 	}
 }
 
 // checkAvailable refuses calls until the replica has been current once: before
 // that it could admit an identity whose revocation it has not replayed yet.
 func (c *controller) checkAvailable() error {
-	switch {
+	switch difference := c.machine.Checker.CheckState(); {
 	case c.closed.Load():
 		return apiserver.NewRefusal(apiserver.ReasonShuttingDown, errors.New("the controller is shutting down"))
+	case difference != nil:
+		return apiserver.NewRefusal(apiserver.ReasonNotReady, fmt.Errorf("the controller does not serve, because %w", difference))
 	case !c.hasCaughtUp():
 		return apiserver.NewRefusal(apiserver.ReasonNotReady, errors.New("the controller has not caught up with a majority since it started"))
 	}

@@ -65,6 +65,8 @@ func (c *controller) getLocalStatus() *holdfastv1.LocalStatus {
 		if node.Detail != "" {
 			status.RecoveryState += ": " + node.Detail
 		}
+	} else if difference := c.machine.Checker.CheckState(); difference != nil {
+		status.RecoveryState = "stopped: " + difference.Error()
 	}
 	return status
 }
@@ -122,6 +124,7 @@ func (c *controller) getClusterStatus(ctx context.Context, maxListedCount int) *
 	status.Warnings = append(listWarnings(local, status), listSeedWarnings(reports)...)
 	c.describeMembership(status, reports)
 	status.Warnings = append(status.Warnings, listRefusalWarnings(reports)...)
+	status.Warnings = append(status.Warnings, listKeptStateWarnings(reports)...)
 	addExpiringCertificates(status, reports, maxListedCount)
 	return status
 }

@@ -82,8 +82,9 @@ func (c *controller) readLocalSwitchStates() {
 // gatherReportsWithStates is peers.Clients.GatherReportsWith, and updates the table. hasAllStates is false if it still lacks a member that has answered.
 func (c *controller) gatherReportsWithStates(ctx context.Context, includesAgents bool, suspectTimeout time.Duration) (reports []peers.MemberReport, hasAllStates bool) {
 	reports = c.peers.GatherReportsWith(ctx, suspectTimeout, func(name string) *peerapi.GetReportRequest {
-		return &peerapi.GetReportRequest{IncludeAgents: includesAgents, SwitchStates: c.machine.Switches.NewRequest(time.Now(), name)}
+		return &peerapi.GetReportRequest{IncludeAgents: includesAgents, SwitchStates: c.machine.Switches.NewRequest(time.Now(), name), State: c.machine.Checker.NewQuery(name)}
 	})
+	c.compareStates(reports)
 	hasAllStates = true
 	for _, result := range reports {
 		if result.Err == nil && !c.recordSwitchStates(result.Member.Name, result.Request.SwitchStates, result.Report.SwitchStates) {

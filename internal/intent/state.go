@@ -36,6 +36,8 @@ type State struct {
 	writers sync.WaitGroup
 	// decodeCommand is nil until SetCommandDecoder.
 	decodeCommand func([]byte) (*Command, error)
+	// settingsDigest belongs to GetDigest.
+	settingsDigest settingsDigest
 }
 
 // Change is the effect of a transaction on one resource. Old is nil for a

@@ -1874,11 +1874,14 @@ func (x *RaiseFeatureVersionResponse) GetUnconnected() []string {
 
 type ResumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Required: asserts that no running controller's data directory was restored
+	// Asserts that no running controller's data directory was restored
 	// from a copy. If one was, acknowledged changes can be lost.
 	DisksNotRestored bool `protobuf:"varint,1,opt,name=disks_not_restored,json=disksNotRestored,proto3" json:"disks_not_restored,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The controller whose state replaces every running controller's that differs
+	// from it. Exactly one of the two fields is required.
+	StateOf       string `protobuf:"bytes,2,opt,name=state_of,json=stateOf,proto3" json:"state_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResumeRequest) Reset() {
@@ -1916,6 +1919,13 @@ func (x *ResumeRequest) GetDisksNotRestored() bool {
 		return x.DisksNotRestored
 	}
 	return false
+}
+
+func (x *ResumeRequest) GetStateOf() string {
+	if x != nil {
+		return x.StateOf
+	}
+	return ""
 }
 
 type ResumeResponse struct {
@@ -2119,9 +2129,10 @@ const file_api_holdfast_v1_cluster_service_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x128\n" +
 	"\x18previous_feature_version\x18\x02 \x01(\rR\x16previousFeatureVersion\x12+\n" +
 	"\x11unconnected_count\x18\x03 \x01(\rR\x10unconnectedCount\x12 \n" +
-	"\vunconnected\x18\x04 \x03(\tR\vunconnected\"=\n" +
+	"\vunconnected\x18\x04 \x03(\tR\vunconnected\"X\n" +
 	"\rResumeRequest\x12,\n" +
-	"\x12disks_not_restored\x18\x01 \x01(\bR\x10disksNotRestored\"(\n" +
+	"\x12disks_not_restored\x18\x01 \x01(\bR\x10disksNotRestored\x12\x19\n" +
+	"\bstate_of\x18\x02 \x01(\tR\astateOf\"(\n" +
 	"\x0eResumeResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader2\x86\b\n" +
 	"\x0eClusterService\x12J\n" +

@@ -647,6 +647,7 @@ func (m *ResumeRequest) CloneVT() *ResumeRequest {
 	}
 	r := new(ResumeRequest)
 	r.DisksNotRestored = m.DisksNotRestored
+	r.StateOf = m.StateOf
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1584,6 +1585,9 @@ func (this *ResumeRequest) EqualVT(that *ResumeRequest) bool {
 		return false
 	}
 	if this.DisksNotRestored != that.DisksNotRestored {
+		return false
+	}
+	if this.StateOf != that.StateOf {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3318,6 +3322,13 @@ func (m *ResumeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StateOf) > 0 {
+		i -= len(m.StateOf)
+		copy(dAtA[i:], m.StateOf)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StateOf)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.DisksNotRestored {
 		i--
 		if m.DisksNotRestored {
@@ -4053,6 +4064,10 @@ func (m *ResumeRequest) SizeVT() (n int) {
 	_ = l
 	if m.DisksNotRestored {
 		n += 2
+	}
+	l = len(m.StateOf)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8224,6 +8239,38 @@ func (m *ResumeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DisksNotRestored = bool(v != 0)
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateOf", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateOf = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

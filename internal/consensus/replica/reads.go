@@ -31,6 +31,14 @@ type Read struct {
 	sequence uint64
 }
 
+// StateDigests compares the state machine with the leader's in each round. Its methods must not block.
+type StateDigests interface {
+	// GetDigest returns the digest of the state at the latest index up to maxIndex, or zeros.
+	GetDigest(maxIndex uint64) (index, digest uint64)
+	// CompareWithLeader returns false if no read may be answered because leader had digest at index.
+	CompareWithLeader(leader string, index, digest uint64) bool
+}
+
 // readRound is one request for the commit index.
 type readRound struct {
 	sequence uint64
@@ -42,6 +50,9 @@ type readRound struct {
 	term uint64
 	// committedIndex is this replica's at startedAt, so the answer is at least that.
 	committedIndex uint64
+	// response is the answer of the member called responder.
+	response  *schema.ReadResponse
+	responder string
 }
 
 // ReplicaLag describes the last completed round, in the time base of SetTime.
@@ -148,6 +159,7 @@ func (r *Replica) receiveReadResponse(from *peer, response *schema.ReadResponse)
 		}
 		if round.index == 0 {
 			round.index, r.replicaLag.AnsweredRoundStartedAt = response.Index, round.startedAt
+			round.response, round.responder = response, from.name
 		}
 		// The minimum follows the network, not the wait for a batched confirmation.
 		if sample := min(r.realNow-round.startedAt, maxRoundTripSample); round.sequence == response.Sequence {
@@ -161,6 +173,9 @@ func (r *Replica) completeReadRounds() {
 	for len(r.readRounds) > 0 && r.readRounds[0].index != 0 && r.readRounds[0].index <= r.appliedIndex {
 		round := r.readRounds[0]
 		r.readRounds = r.readRounds[1:]
+		if digest := round.response.GetStateDigest(); digest != 0 && r.StateDigests != nil && !r.StateDigests.CompareWithLeader(round.responder, round.response.StateIndex, digest) {
+			continue // Its reads wait for a later round.
+		}
 		if !r.replicaLag.IsValid || r.realNow-r.replicaLag.RoundStartedAt > MaxStaleness+r.replicaLag.DistanceAllowance {
 			r.replicaLag.CurrentSince = r.realNow
 		}
@@ -271,9 +286,14 @@ func (r *Replica) answerConfirmedReads() {
 			return
 		}
 	}
+	var stateIndex, stateDigest uint64
+	if r.StateDigests != nil {
+		stateIndex, stateDigest = r.StateDigests.GetDigest(index)
+	}
 	for _, waiting := range r.confirming {
 		response := &schema.ReadResponse{
 			Nonce: waiting.request.Nonce, Sequence: waiting.request.Sequence, Index: index, Digest: r.getCommittedDigest(index), AssignsUpstreams: true,
+			StateIndex: stateIndex, StateDigest: stateDigest,
 		}
 		if waiting.from == r.self {
 			r.receiveReadResponse(r.self, response)

@@ -81,6 +81,8 @@ type Config struct {
 	IsFeatureVersion5 func() bool
 	// IsPromotable, if set, must agree before this leader gives a vote to a member that has caught up. It must not block.
 	IsPromotable func(*schema.Member) bool
+	// StateDigests may be nil.
+	StateDigests StateDigests
 }
 
 // Replica is one member's protocol state.

@@ -44,6 +44,14 @@ type PeerStatus struct {
 // GetTerm returns the current term.
 func (r *Replica) GetTerm() uint64 { return r.term }
 
+// GetCommittedTerm returns the term of the entry at index, or 0 unless that is committed, durable here and not before the checkpoint.
+func (r *Replica) GetCommittedTerm(index uint64) uint64 {
+	if index < r.state.CheckpointIndex || index > min(r.committedIndex, r.log.lastIndex) {
+		return 0
+	}
+	return r.log.getTerm(index)
+}
+
 // GetLeader returns the leader, or nil if none is known.
 func (r *Replica) GetLeader() *schema.Member {
 	if r.leader == nil {

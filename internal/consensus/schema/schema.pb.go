@@ -1834,7 +1834,10 @@ type ReadResponse struct {
 	// Always true. Release abd0186 sends no Assignment.
 	AssignsUpstreams bool `protobuf:"varint,4,opt,name=assigns_upstreams,json=assignsUpstreams,proto3" json:"assigns_upstreams,omitempty"`
 	// The digest of the entry at index, or 0 if it is not known. Release 7c16761 sends none.
-	Digest        uint32 `protobuf:"fixed32,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint32 `protobuf:"fixed32,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The digest of the leader's state machine at state_index, which is at most index, or 0. Release 92ef98e4 sends none.
+	StateIndex    uint64 `protobuf:"varint,6,opt,name=state_index,json=stateIndex,proto3" json:"state_index,omitempty"`
+	StateDigest   uint64 `protobuf:"fixed64,7,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1900,6 +1903,20 @@ func (x *ReadResponse) GetAssignsUpstreams() bool {
 func (x *ReadResponse) GetDigest() uint32 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetStateIndex() uint64 {
+	if x != nil {
+		return x.StateIndex
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetStateDigest() uint64 {
+	if x != nil {
+		return x.StateDigest
 	}
 	return 0
 }
@@ -2743,13 +2760,16 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\n" +
 	"is_refused\x18\x01 \x01(\bR\tisRefused\x12\x1d\n" +
 	"\n" +
-	"is_waiting\x18\x02 \x01(\bR\tisWaiting\"\x9b\x01\n" +
+	"is_waiting\x18\x02 \x01(\bR\tisWaiting\"\xdf\x01\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12+\n" +
 	"\x11assigns_upstreams\x18\x04 \x01(\bR\x10assignsUpstreams\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\aR\x06digest\"!\n" +
+	"\x06digest\x18\x05 \x01(\aR\x06digest\x12\x1f\n" +
+	"\vstate_index\x18\x06 \x01(\x04R\n" +
+	"stateIndex\x12!\n" +
+	"\fstate_digest\x18\a \x01(\x06R\vstateDigest\"!\n" +
 	"\vResignation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"%\n" +
 	"\x0fTransferRequest\x12\x12\n" +

@@ -619,6 +619,8 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.Index = m.Index
 	r.AssignsUpstreams = m.AssignsUpstreams
 	r.Digest = m.Digest
+	r.StateIndex = m.StateIndex
+	r.StateDigest = m.StateDigest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1944,6 +1946,12 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		return false
 	}
 	if this.Digest != that.Digest {
+		return false
+	}
+	if this.StateIndex != that.StateIndex {
+		return false
+	}
+	if this.StateDigest != that.StateDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3814,6 +3822,17 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StateDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StateDigest))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.StateIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StateIndex))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Digest != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Digest))
@@ -5164,6 +5183,12 @@ func (m *ReadResponse) SizeVT() (n int) {
 	}
 	if m.Digest != 0 {
 		n += 5
+	}
+	if m.StateIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateIndex))
+	}
+	if m.StateDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9226,6 +9251,35 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Digest = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateIndex", wireType)
+			}
+			m.StateIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StateIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateDigest", wireType)
+			}
+			m.StateDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,6 +35,8 @@ func ConvertError(err error) error {
 		return NewRefusal(ReasonOverloaded, err)
 	case errors.Is(err, consensus.ErrStalePrecondition):
 		return NewDetailedRefusal(connect.CodeUnavailable, err, &holdfastv1.Refused{Reason: ReasonConflict, RetryAfterMs: conflictRetryMilliseconds})
+	case errors.Is(err, consensus.ErrStateDiffers):
+		return NewRefusal(ReasonNotReady, err)
 	case errors.Is(err, consensus.ErrClosed):
 		return NewRefusal(ReasonShuttingDown, err)
 	}

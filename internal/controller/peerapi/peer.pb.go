@@ -35,7 +35,9 @@ type GetReportRequest struct {
 	RelayTo string `protobuf:"bytes,41,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	// If set, the report has switch_states, and its agents may omit those that are current and have nothing else to report.
 	// The previous release ignores it.
-	SwitchStates  *ListSwitchStatesRequest `protobuf:"bytes,42,opt,name=switch_states,json=switchStates,proto3" json:"switch_states,omitempty"`
+	SwitchStates *ListSwitchStatesRequest `protobuf:"bytes,42,opt,name=switch_states,json=switchStates,proto3" json:"switch_states,omitempty"`
+	// If set, the report has state, unless the disk is unproven. Release 92ef98e4 ignores it.
+	State         *StateQuery `protobuf:"bytes,50,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *GetReportRequest) GetSwitchStates() *ListSwitchStatesRequest {
 	return nil
 }
 
+func (x *GetReportRequest) GetState() *StateQuery {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 // The counters run from status.started_at.
 type Report struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -118,10 +127,13 @@ type Report struct {
 	// With include_agents: the certificates that this controller has seen and that expire soon.
 	ExpiringCertificates []*PresentedCertificate `protobuf:"bytes,80,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
 	// One sentence for each cause for which this controller has recently refused connections.
-	Refusals      []string                  `protobuf:"bytes,81,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	SwitchStates  *ListSwitchStatesResponse `protobuf:"bytes,82,opt,name=switch_states,json=switchStates,proto3" json:"switch_states,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusals     []string                  `protobuf:"bytes,81,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	SwitchStates *ListSwitchStatesResponse `protobuf:"bytes,82,opt,name=switch_states,json=switchStates,proto3" json:"switch_states,omitempty"`
+	State        *StateReport              `protobuf:"bytes,90,opt,name=state,proto3" json:"state,omitempty"`
+	// The paths of the files in which this controller has kept a state that differed.
+	DifferingStateFiles []string `protobuf:"bytes,91,rep,name=differing_state_files,json=differingStateFiles,proto3" json:"differing_state_files,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -227,6 +239,20 @@ func (x *Report) GetRefusals() []string {
 func (x *Report) GetSwitchStates() *ListSwitchStatesResponse {
 	if x != nil {
 		return x.SwitchStates
+	}
+	return nil
+}
+
+func (x *Report) GetState() *StateReport {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *Report) GetDifferingStateFiles() []string {
+	if x != nil {
+		return x.DifferingStateFiles
 	}
 	return nil
 }
@@ -1226,12 +1252,13 @@ var File_internal_controller_peerapi_peer_proto protoreflect.FileDescriptor
 
 const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\n" +
-	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a internal/protocol/protocol.proto\"\xdd\x01\n" +
+	"&internal/controller/peerapi/peer.proto\x12\x13holdfast.peerapi.v1\x1a%api/holdfast/v1/cluster_service.proto\x1a$api/holdfast/v1/switch_service.proto\x1a'internal/controller/peerapi/state.proto\x1a internal/protocol/protocol.proto\"\x94\x02\n" +
 	"\x10GetReportRequest\x12%\n" +
 	"\x0einclude_agents\x18\x01 \x01(\bR\rincludeAgents\x124\n" +
 	"\x16stopping_process_start\x18( \x01(\x03R\x14stoppingProcessStart\x12\x19\n" +
 	"\brelay_to\x18) \x01(\tR\arelayTo\x12Q\n" +
-	"\rswitch_states\x18* \x01(\v2,.holdfast.peerapi.v1.ListSwitchStatesRequestR\fswitchStates\"\xd0\x04\n" +
+	"\rswitch_states\x18* \x01(\v2,.holdfast.peerapi.v1.ListSwitchStatesRequestR\fswitchStates\x125\n" +
+	"\x05state\x182 \x01(\v2\x1f.holdfast.peerapi.v1.StateQueryR\x05state\"\xbc\x05\n" +
 	"\x06Report\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.holdfast.v1.LocalStatusR\x06status\x120\n" +
 	"\x06agents\x18\x02 \x03(\v2\x18.holdfast.v1.AgentStatusR\x06agents\x12#\n" +
@@ -1243,7 +1270,9 @@ const file_internal_controller_peerapi_peer_proto_rawDesc = "" +
 	"\x0ebacklog_age_ms\x18F \x01(\rH\x00R\fbacklogAgeMs\x88\x01\x01\x12^\n" +
 	"\x15expiring_certificates\x18P \x03(\v2).holdfast.peerapi.v1.PresentedCertificateR\x14expiringCertificates\x12\x1a\n" +
 	"\brefusals\x18Q \x03(\tR\brefusals\x12R\n" +
-	"\rswitch_states\x18R \x01(\v2-.holdfast.peerapi.v1.ListSwitchStatesResponseR\fswitchStatesB\x11\n" +
+	"\rswitch_states\x18R \x01(\v2-.holdfast.peerapi.v1.ListSwitchStatesResponseR\fswitchStates\x126\n" +
+	"\x05state\x18Z \x01(\v2 .holdfast.peerapi.v1.StateReportR\x05state\x122\n" +
+	"\x15differing_state_files\x18[ \x03(\tR\x13differingStateFilesB\x11\n" +
 	"\x0f_backlog_age_ms\"g\n" +
 	"\x14PresentedCertificate\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x123\n" +
@@ -1375,42 +1404,46 @@ var file_internal_controller_peerapi_peer_proto_goTypes = []any{
 	(*ListWitnessesResponse)(nil),    // 13: holdfast.peerapi.v1.ListWitnessesResponse
 	(*AgentVersionReport)(nil),       // 14: holdfast.peerapi.v1.AgentVersionReport
 	(*SwitchCondition)(nil),          // 15: holdfast.peerapi.v1.SwitchCondition
-	(*v1.LocalStatus)(nil),           // 16: holdfast.v1.LocalStatus
-	(*v1.AgentStatus)(nil),           // 17: holdfast.v1.AgentStatus
-	(protocol.Query_Kind)(0),         // 18: holdfast.protocol.v1.Query.Kind
-	(*protocol.Reply)(nil),           // 19: holdfast.protocol.v1.Reply
-	(*protocol.Health)(nil),          // 20: holdfast.protocol.v1.Health
+	(*StateQuery)(nil),               // 16: holdfast.peerapi.v1.StateQuery
+	(*v1.LocalStatus)(nil),           // 17: holdfast.v1.LocalStatus
+	(*v1.AgentStatus)(nil),           // 18: holdfast.v1.AgentStatus
+	(*StateReport)(nil),              // 19: holdfast.peerapi.v1.StateReport
+	(protocol.Query_Kind)(0),         // 20: holdfast.protocol.v1.Query.Kind
+	(*protocol.Reply)(nil),           // 21: holdfast.protocol.v1.Reply
+	(*protocol.Health)(nil),          // 22: holdfast.protocol.v1.Health
 }
 var file_internal_controller_peerapi_peer_proto_depIdxs = []int32{
 	3,  // 0: holdfast.peerapi.v1.GetReportRequest.switch_states:type_name -> holdfast.peerapi.v1.ListSwitchStatesRequest
-	16, // 1: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
-	17, // 2: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
-	2,  // 3: holdfast.peerapi.v1.Report.expiring_certificates:type_name -> holdfast.peerapi.v1.PresentedCertificate
-	4,  // 4: holdfast.peerapi.v1.Report.switch_states:type_name -> holdfast.peerapi.v1.ListSwitchStatesResponse
-	5,  // 5: holdfast.peerapi.v1.ListSwitchStatesResponse.states:type_name -> holdfast.peerapi.v1.SwitchState
-	15, // 6: holdfast.peerapi.v1.SwitchState.condition:type_name -> holdfast.peerapi.v1.SwitchCondition
-	15, // 7: holdfast.peerapi.v1.WaitForSwitchesResponse.conditions:type_name -> holdfast.peerapi.v1.SwitchCondition
-	18, // 8: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	19, // 9: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
-	14, // 10: holdfast.peerapi.v1.ListWitnessesResponse.reports:type_name -> holdfast.peerapi.v1.AgentVersionReport
-	20, // 11: holdfast.peerapi.v1.SwitchCondition.health:type_name -> holdfast.protocol.v1.Health
-	0,  // 12: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
-	6,  // 13: holdfast.peerapi.v1.PeerService.FindCaller:input_type -> holdfast.peerapi.v1.FindCallerRequest
-	8,  // 14: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
-	3,  // 15: holdfast.peerapi.v1.PeerService.ListSwitchStates:input_type -> holdfast.peerapi.v1.ListSwitchStatesRequest
-	10, // 16: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
-	12, // 17: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
-	1,  // 18: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
-	7,  // 19: holdfast.peerapi.v1.PeerService.FindCaller:output_type -> holdfast.peerapi.v1.FindCallerResponse
-	9,  // 20: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
-	4,  // 21: holdfast.peerapi.v1.PeerService.ListSwitchStates:output_type -> holdfast.peerapi.v1.ListSwitchStatesResponse
-	11, // 22: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
-	13, // 23: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 1: holdfast.peerapi.v1.GetReportRequest.state:type_name -> holdfast.peerapi.v1.StateQuery
+	17, // 2: holdfast.peerapi.v1.Report.status:type_name -> holdfast.v1.LocalStatus
+	18, // 3: holdfast.peerapi.v1.Report.agents:type_name -> holdfast.v1.AgentStatus
+	2,  // 4: holdfast.peerapi.v1.Report.expiring_certificates:type_name -> holdfast.peerapi.v1.PresentedCertificate
+	4,  // 5: holdfast.peerapi.v1.Report.switch_states:type_name -> holdfast.peerapi.v1.ListSwitchStatesResponse
+	19, // 6: holdfast.peerapi.v1.Report.state:type_name -> holdfast.peerapi.v1.StateReport
+	5,  // 7: holdfast.peerapi.v1.ListSwitchStatesResponse.states:type_name -> holdfast.peerapi.v1.SwitchState
+	15, // 8: holdfast.peerapi.v1.SwitchState.condition:type_name -> holdfast.peerapi.v1.SwitchCondition
+	15, // 9: holdfast.peerapi.v1.WaitForSwitchesResponse.conditions:type_name -> holdfast.peerapi.v1.SwitchCondition
+	20, // 10: holdfast.peerapi.v1.QuerySwitchesRequest.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	21, // 11: holdfast.peerapi.v1.QuerySwitchesResponse.replies:type_name -> holdfast.protocol.v1.Reply
+	14, // 12: holdfast.peerapi.v1.ListWitnessesResponse.reports:type_name -> holdfast.peerapi.v1.AgentVersionReport
+	22, // 13: holdfast.peerapi.v1.SwitchCondition.health:type_name -> holdfast.protocol.v1.Health
+	0,  // 14: holdfast.peerapi.v1.PeerService.GetReport:input_type -> holdfast.peerapi.v1.GetReportRequest
+	6,  // 15: holdfast.peerapi.v1.PeerService.FindCaller:input_type -> holdfast.peerapi.v1.FindCallerRequest
+	8,  // 16: holdfast.peerapi.v1.PeerService.WaitForSwitches:input_type -> holdfast.peerapi.v1.WaitForSwitchesRequest
+	3,  // 17: holdfast.peerapi.v1.PeerService.ListSwitchStates:input_type -> holdfast.peerapi.v1.ListSwitchStatesRequest
+	10, // 18: holdfast.peerapi.v1.PeerService.QuerySwitches:input_type -> holdfast.peerapi.v1.QuerySwitchesRequest
+	12, // 19: holdfast.peerapi.v1.PeerService.ListWitnesses:input_type -> holdfast.peerapi.v1.ListWitnessesRequest
+	1,  // 20: holdfast.peerapi.v1.PeerService.GetReport:output_type -> holdfast.peerapi.v1.Report
+	7,  // 21: holdfast.peerapi.v1.PeerService.FindCaller:output_type -> holdfast.peerapi.v1.FindCallerResponse
+	9,  // 22: holdfast.peerapi.v1.PeerService.WaitForSwitches:output_type -> holdfast.peerapi.v1.WaitForSwitchesResponse
+	4,  // 23: holdfast.peerapi.v1.PeerService.ListSwitchStates:output_type -> holdfast.peerapi.v1.ListSwitchStatesResponse
+	11, // 24: holdfast.peerapi.v1.PeerService.QuerySwitches:output_type -> holdfast.peerapi.v1.QuerySwitchesResponse
+	13, // 25: holdfast.peerapi.v1.PeerService.ListWitnesses:output_type -> holdfast.peerapi.v1.ListWitnessesResponse
+	20, // [20:26] is the sub-list for method output_type
+	14, // [14:20] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_controller_peerapi_peer_proto_init() }
@@ -1418,6 +1451,7 @@ func file_internal_controller_peerapi_peer_proto_init() {
 	if File_internal_controller_peerapi_peer_proto != nil {
 		return
 	}
+	file_internal_controller_peerapi_state_proto_init()
 	file_internal_controller_peerapi_peer_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_controller_peerapi_peer_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}

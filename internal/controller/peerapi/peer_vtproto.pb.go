@@ -31,6 +31,7 @@ func (m *GetReportRequest) CloneVT() *GetReportRequest {
 	r.StoppingProcessStart = m.StoppingProcessStart
 	r.RelayTo = m.RelayTo
 	r.SwitchStates = m.SwitchStates.CloneVT()
+	r.State = m.State.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -50,6 +51,7 @@ func (m *Report) CloneVT() *Report {
 	r.SwitchWrites = m.SwitchWrites
 	r.TransactionCount = m.TransactionCount
 	r.SwitchStates = m.SwitchStates.CloneVT()
+	r.State = m.State.CloneVT()
 	if rhs := m.Status; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.LocalStatus }); ok {
 			r.Status = vtpb.CloneVT()
@@ -98,6 +100,11 @@ func (m *Report) CloneVT() *Report {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Refusals = tmpContainer
+	}
+	if rhs := m.DifferingStateFiles; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DifferingStateFiles = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -470,6 +477,9 @@ func (this *GetReportRequest) EqualVT(that *GetReportRequest) bool {
 	if !this.SwitchStates.EqualVT(that.SwitchStates) {
 		return false
 	}
+	if !this.State.EqualVT(that.State) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -578,6 +588,18 @@ func (this *Report) EqualVT(that *Report) bool {
 	}
 	if !this.SwitchStates.EqualVT(that.SwitchStates) {
 		return false
+	}
+	if !this.State.EqualVT(that.State) {
+		return false
+	}
+	if len(this.DifferingStateFiles) != len(that.DifferingStateFiles) {
+		return false
+	}
+	for i, vx := range this.DifferingStateFiles {
+		vy := that.DifferingStateFiles[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1114,6 +1136,18 @@ func (m *GetReportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.State != nil {
+		size, err := m.State.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.SwitchStates != nil {
 		size, err := m.SwitchStates.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1184,6 +1218,29 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DifferingStateFiles) > 0 {
+		for iNdEx := len(m.DifferingStateFiles) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DifferingStateFiles[iNdEx])
+			copy(dAtA[i:], m.DifferingStateFiles[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DifferingStateFiles[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xda
+		}
+	}
+	if m.State != nil {
+		size, err := m.State.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.SwitchStates != nil {
 		size, err := m.SwitchStates.MarshalToSizedBufferVT(dAtA[:i])
@@ -2269,6 +2326,10 @@ func (m *GetReportRequest) SizeVT() (n int) {
 		l = m.SwitchStates.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.State != nil {
+		l = m.State.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2344,6 +2405,16 @@ func (m *Report) SizeVT() (n int) {
 	if m.SwitchStates != nil {
 		l = m.SwitchStates.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.State != nil {
+		l = m.State.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.DifferingStateFiles) > 0 {
+		for _, s := range m.DifferingStateFiles {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2851,6 +2922,42 @@ func (m *GetReportRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field State", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.State == nil {
+				m.State = &StateQuery{}
+			}
+			if err := m.State.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3287,6 +3394,74 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if err := m.SwitchStates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field State", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.State == nil {
+				m.State = &StateReport{}
+			}
+			if err := m.State.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 91:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DifferingStateFiles", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DifferingStateFiles = append(m.DifferingStateFiles, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -66,6 +66,7 @@ type remotePeer struct {
 	transport *http.Transport
 	client    Client
 	public    api.ClusterServiceClient
+	state     peerapiconnect.StateServiceClient
 }
 
 // NewClients connects to a member at the first call to it.
@@ -84,6 +85,11 @@ func (p *Clients) GetClient(member consensus.Member) Client {
 // GetPublicClient returns a client for the status methods of another controller, which admit a caller that is no member.
 func (p *Clients) GetPublicClient(member consensus.Member) api.ClusterServiceClient {
 	return p.getRemote(member).public
+}
+
+// GetStateClient returns the client for the state of another controller.
+func (p *Clients) GetStateClient(member consensus.Member) peerapiconnect.StateServiceClient {
+	return p.getRemote(member).state
 }
 
 // requireMembership fails the calls of a controller that is no member, each of which would leave a denial in an audit log.
@@ -113,6 +119,7 @@ func (p *Clients) getRemote(member consensus.Member) remotePeer {
 		httpClient, url := &http.Client{Transport: transport}, "https://"+member.APIAddress
 		remote = remotePeer{
 			address: member.APIAddress, transport: transport, public: api.NewClusterServiceClient(httpClient, url),
+			state: peerapiconnect.NewStateServiceClient(httpClient, url, connect.WithCodec(apiserver.BinaryCodec{})),
 			client: peerapiconnect.NewPeerServiceClient(httpClient, url,
 				connect.WithCodec(apiserver.BinaryCodec{}), connect.WithInterceptors(connect.UnaryInterceptorFunc(p.requireMembership))),
 		}

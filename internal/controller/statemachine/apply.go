@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/admission"
+	"github.com/nalora-cloud/holdfast/internal/controller/statecheck"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/phasetrace"
 	"github.com/nalora-cloud/holdfast/internal/session"
@@ -163,12 +164,14 @@ func (g *entryGroup) prepareEntries(entries []consensus.Entry, targets *intent.T
 func (m *Machine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
 	m.mutex.Lock()
 	isWriting := false
-	defer func() { m.unlockAfterWrites(isWriting) }()
+	var lastOutcome statecheck.Outcome
+	defer func() { m.unlockAfterWrites(isWriting, lastOutcome) }()
 	group.observers = m.observers
 	prefetchedCount := 0
 	for position, entry := range group.entries {
 		if isWriting {
-			m.state.WaitForWrites()
+			m.finishEntry(lastOutcome)
+			isWriting = false
 		}
 		if position == prefetchedCount {
 			prefetchedCount += m.state.Prefetch(group.prepared[position:len(group.entries)])
@@ -179,6 +182,9 @@ func (m *Machine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
 		m.Feed.Append(entry.Index, group.changes[position])
 		m.Removals.RecordDeletions(entry.Index, group.changes[position])
 		group.speculated[position], isWriting = outcome.Speculated, outcome.Speculated != nil
+		if lastOutcome = statecheck.NewOutcome(outcome.Result.GetError() == nil, entry.IsAwaited); !isWriting {
+			m.finishEntry(lastOutcome)
+		}
 		group.executions[position] = describeExecution(&group.prepared[position], outcome.Cost, len(entry.Command))
 		publication := &group.publications[position]
 		publication.Version, publication.Tenant = entry.Index, outcome.Cost.Tenant
@@ -201,14 +207,20 @@ func (m *Machine) executeGroup(group *entryGroup, results [][]byte) [][]byte {
 	return results
 }
 
+// finishEntry waits for the writes of the last entry, and records the digest after them. The caller holds mutex.
+func (m *Machine) finishEntry(outcome statecheck.Outcome) {
+	m.state.WaitForWrites()
+	m.Checker.Append(m.state.GetVersion(), m.state.GetDigest(), m.state.Peek().GetHistory(), outcome)
+}
+
 // unlockAfterWrites does not block. No reader and no later entry sees the tables before the writes end.
-func (m *Machine) unlockAfterWrites(isWriting bool) {
+func (m *Machine) unlockAfterWrites(isWriting bool, outcome statecheck.Outcome) {
 	if !isWriting {
 		m.mutex.Unlock()
 		return
 	}
 	go func() {
-		m.state.WaitForWrites()
+		m.finishEntry(outcome)
 		m.mutex.Unlock()
 	}()
 }

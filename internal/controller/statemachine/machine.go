@@ -10,6 +10,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/consensus"
 	"github.com/nalora-cloud/holdfast/internal/controller/admission"
 	"github.com/nalora-cloud/holdfast/internal/controller/audittrail"
+	"github.com/nalora-cloud/holdfast/internal/controller/statecheck"
 	"github.com/nalora-cloud/holdfast/internal/controller/switchstate"
 	"github.com/nalora-cloud/holdfast/internal/controller/watch"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -46,6 +47,8 @@ type Machine struct {
 	AuditTrail audittrail.Trail
 	// Feed has been given every version that a reader of state can see.
 	Feed *watch.Feed
+	// Checker has been given the digest of every version that a reader of state can see.
+	Checker *statecheck.Checker
 	// Pins has the snapshots of the listings in progress.
 	Pins watch.Pins
 
@@ -85,7 +88,7 @@ type Observers struct {
 // New returns a machine with an empty intent.
 func New() *Machine {
 	// A cluster at a later feature version has a checkpoint or a log entry that says so.
-	m := &Machine{state: intent.NewStateAt(intent.FeatureVersion1), Feed: watch.NewFeed(watch.DefaultRetainedBytes)}
+	m := &Machine{state: intent.NewStateAt(intent.FeatureVersion1), Feed: watch.NewFeed(watch.DefaultRetainedBytes), Checker: statecheck.New()}
 	m.unusedGroups, m.preparedGroups, m.executedGroups = make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth), make(chan *entryGroup, pipelineDepth)
 	for range pipelineDepth {
 		m.unusedGroups <- new(entryGroup)

@@ -40,8 +40,12 @@ func (m *Machine) GetStatistics() Statistics {
 func (m *Machine) ShareSnapshot() (snapshot *intent.Snapshot, release func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	state := m.state // Restore may replace it before the release.
-	return state.ShareSnapshot(), func() {
+	return m.state.ShareSnapshot(), m.newRelease(m.state)
+}
+
+// newRelease takes m.state, which Restore may replace before the release.
+func (m *Machine) newRelease(state *intent.State) func() {
+	return func() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		state.ReleaseSnapshot()

@@ -18,6 +18,13 @@ func (m *Machine) Checkpoint() (payload io.WriterTo, release func()) {
 	return &checkpointPayload{snapshot, trailer}, release
 }
 
+// ExportCheckpoint is Checkpoint for another controller. It may be called from any goroutine.
+func (m *Machine) ExportCheckpoint() (payload io.WriterTo, release func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return &checkpointPayload{m.state.ShareSnapshot(), m.newTrailer(false)}, m.newRelease(m.state)
+}
+
 // Restore replaces the intent with the checkpoint at index, and ends all sessions.
 func (m *Machine) Restore(index uint64, reader io.Reader) error {
 	install, err := m.PrepareRestore(index, reader, nil)
@@ -64,6 +71,7 @@ func (m *Machine) installState(index uint64, state *intent.State, trailer checkp
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state, m.incrementVersion = state, index
+	m.Checker.Reset(index, state.GetDigest(), state.Peek().GetHistory())
 	m.Removals.ImportDeletions(view.DeletionHistory{Horizon: trailer.Deletions.Horizon, Keys: trailer.Deletions.Keys, Versions: trailer.Deletions.Versions})
 	for hypervisor, version := range trailer.Deletions.ConfirmedVersions {
 		m.Switches.ConfirmVersion(version, hypervisor)

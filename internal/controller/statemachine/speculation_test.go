@@ -23,11 +23,15 @@ import (
 func TestUploadsArePublishedAlikeWithAndWithoutSpeculationOrRestore(t *testing.T) {
 	sessionServer, machine, reference := newTestHub(t), New(), intent.NewStateAt(intent.FeatureVersion1)
 	machine.Attach(Observers{SessionServer: sessionServer})
+	// digests has those of the last batch.
+	digests := map[uint64]uint64{}
 	applyCommands := func(commands ...*intent.Command) {
 		var entries []consensus.Entry
+		clear(digests)
 		for _, command := range commands {
 			entries = append(entries, consensus.Entry{Index: reference.GetVersion() + 1, Command: encodeCommand(t, command)})
 			require.Nil(t, reference.Apply(reference.GetVersion()+1, time.Time{}, command).Result.Error)
+			digests[reference.GetVersion()] = reference.GetDigest()
 		}
 		require.Equal(t, make([][]byte, len(entries)), machine.Apply(entries))
 	}
@@ -71,6 +75,10 @@ func TestUploadsArePublishedAlikeWithAndWithoutSpeculationOrRestore(t *testing.T
 			require.Equal(t, expected, sortRecords(view.Compute(snapshot, hypervisor)), "round %d, %s", round, hypervisor)
 		}
 		release()
+		for version, expected := range digests {
+			_, digest := machine.Checker.GetDigest(version)
+			require.Equal(t, expected, digest, "round %d, version %d", round, version)
+		}
 	}
 	require.GreaterOrEqual(t, machine.speculationHitCount.Load(), uint64(4))
 	require.NotZero(t, machine.speculationMissCount.Load())

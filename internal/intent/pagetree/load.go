@@ -9,6 +9,7 @@ type Run struct {
 	// pending is the buffer for the next node.
 	pending node
 	count   int
+	digest  uint64
 }
 
 // Append adds an item whose key is greater than all keys of r.
@@ -19,6 +20,7 @@ func (r *Run) Append(key, value []byte) {
 	r.pending.slots = append(r.pending.slots, slot(len(r.pending.data)<<keyLengthBits|len(key)))
 	r.pending.data = append(append(r.pending.data, key...), value...)
 	r.count++
+	r.digest += hashItem(key, value)
 }
 
 func (r *Run) finishNode() {
@@ -37,6 +39,7 @@ func Join(runs []*Run) (tree Tree) {
 		run.finishNode()
 		level = append(level, run.nodes...)
 		tree.count += run.count
+		tree.digest += run.digest
 	}
 	for len(level) > 1 {
 		var parents Run

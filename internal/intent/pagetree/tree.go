@@ -21,6 +21,8 @@ const MaxKeyLength = 1<<keyLengthBits - 1
 type Tree struct {
 	root  *node
 	count int
+	// digest is the sum of hashItem.
+	digest uint64
 	// hints has the owner that marks the nodes written since the last Freeze or Share. It is nil if there are none.
 	hints *hintTable
 	// A node whose owner is below one of these may belong to a copy, from Freeze or from Share.
@@ -107,9 +109,11 @@ func (t *Tree) Put(key, value []byte) (previous []byte, found bool) {
 	} else {
 		t.putAtRoot(key, value)
 	}
+	t.digest += hashItem(key, value)
 	if t.count > count {
 		return nil, false
 	}
+	t.digest -= hashItem(key, t.previous)
 	return t.previous, true
 }
 
@@ -170,11 +174,13 @@ func (t *Tree) Delete(key []byte) (previous []byte, found bool) {
 	// Only a descent can merge a leaf that becomes small.
 	if leaf, index, found := t.hints.findHinted(key); found && len(leaf.data)-len(key)-len(leaf.getValue(index)) >= mergeSize {
 		t.deleteInLeaf(leaf, index)
+		t.digest -= hashItem(key, t.previous)
 		return t.previous, true
 	}
 	if t.root == nil || !t.delete(t.acquireNode(&t.root), key) {
 		return nil, false
 	}
+	t.digest -= hashItem(key, t.previous)
 	for len(t.root.children) == 1 {
 		t.root = t.root.children[0]
 	}

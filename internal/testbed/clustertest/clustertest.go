@@ -96,7 +96,7 @@ func GetBinaryVariable(t testing.TB) string { return binaryVariable + "=" + GetB
 
 // Start starts a cluster that ends with the test. It fills in options.Binary
 // and options.Directory if they are empty. In virtual time, its programs are goroutines. The test fails if a controller
-// exits by itself, and a failed test prints the end of each log.
+// exits by itself or finds that its state differs, and a failed test prints the end of each log.
 func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 	t.Helper()
 	if options.Binary == "" {
@@ -118,6 +118,7 @@ func Start(t testing.TB, options cluster.Options) *cluster.Cluster {
 			t.Error(err)
 		}
 		started.Close()
+		checkStatesWereEqual(t, started)
 	})
 	return started
 }

@@ -5,7 +5,9 @@ package connlimit
 
 import (
 	"container/list"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,8 +33,9 @@ type Listener struct {
 	limits       Limits
 	droppedCount atomic.Uint64
 
-	mutex     sync.Mutex
-	openCount int
+	mutex       sync.Mutex
+	open        map[*conn]struct{}
+	isSuspended bool
 	// unprotected holds each *conn that may be evicted, oldest first.
 	unprotected     list.List
 	protectedCounts map[string]int
@@ -46,11 +49,24 @@ type socket interface {
 
 // NewListener applies limits to inner, whose connections must implement syscall.Conn.
 func NewListener(inner net.Listener, limits Limits) *Listener {
-	return &Listener{Listener: inner, limits: limits, protectedCounts: map[string]int{}}
+	return &Listener{Listener: inner, limits: limits, open: map[*conn]struct{}{}, protectedCounts: map[string]int{}}
 }
 
-// GetDroppedCount returns the number of connections that were closed because of the limits.
+// GetDroppedCount returns the number of connections that were closed because of the limits, or on arrival while l was suspended.
 func (l *Listener) GetDroppedCount() uint64 { return l.droppedCount.Load() }
+
+// SetSuspended closes all connections if isSuspended, and then each new one until it is called with false.
+func (l *Listener) SetSuspended(isSuspended bool) {
+	l.mutex.Lock()
+	l.isSuspended = isSuspended
+	open := slices.Collect(maps.Keys(l.open))
+	l.mutex.Unlock()
+	if isSuspended {
+		for _, connection := range open {
+			_ = connection.Close() // Its server may have closed it meanwhile.
+		}
+	}
+}
 
 // Accept returns an unprotected connection. While all connections of a full
 // listener are protected, it closes the new ones.
@@ -80,8 +96,11 @@ func (l *Listener) addConnection(added *conn) (dropped *conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	added.element = l.unprotected.PushBack(added)
-	l.openCount++
-	if l.openCount > l.limits.MaxConnections || l.unprotected.Len() > l.limits.MaxUnprotected {
+	l.open[added] = struct{}{}
+	if l.isSuspended {
+		return added
+	}
+	if len(l.open) > l.limits.MaxConnections || l.unprotected.Len() > l.limits.MaxUnprotected {
 		return l.unprotected.Front().Value.(*conn)
 	}
 	return nil
@@ -107,7 +126,7 @@ func (c *conn) Close() error {
 		c.unprotect()
 		l.unprotected.Remove(c.element)
 		c.element, c.isClosed = nil, true
-		l.openCount--
+		delete(l.open, c)
 	}
 	return err
 }

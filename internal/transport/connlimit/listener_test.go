@@ -83,3 +83,17 @@ func TestUnprotectedConnectionsHaveTheirOwnLimit(t *testing.T) {
 	f.requireClosed(client)
 	f.requireOpen(server)
 }
+
+func TestSuspendedListenerClosesEveryConnection(t *testing.T) {
+	f := startListener(t, Limits{MaxConnections: 3, MaxUnprotected: 3, MaxProtectedPerIdentity: 1})
+	protectedClient, protected := f.connect()
+	Protect(protected, "a")
+	unprotectedClient, _ := f.connect()
+	f.listener.SetSuspended(true)
+	for _, client := range []net.Conn{protectedClient, unprotectedClient, f.dial()} {
+		f.requireClosed(client)
+	}
+	f.listener.SetSuspended(false)
+	_, later := f.connect()
+	f.requireOpen(later)
+}
