@@ -151,6 +151,8 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Intermittent failures of the tests with real controllers](stalls-in-cluster-tests.md)
 - [`member remove` skipped its check in a star](removal-without-a-check.md)
 - [`member replace` refused non-voters and accepted a mistyped name](replacement-roles.md)
+- [A replay rejected a large transaction that a speculation had accepted](speculation-read-sets.md)
+- [An upgrade dropped transactions that release 4 had acknowledged](disputed-entries.md)
 - [Replicas could differ in silence](silent-replica-differences.md)
 - [`restore` made a revoked identity a voter](restore-with-revoked-member.md)
 - [A guest drove the BFD session of its interface mark](guest-drives-interface-mark.md)

@@ -49,6 +49,8 @@ type Config struct {
 	// ResumeOnReceipts is that of consensus.Config.
 	ResumeOnReceipts bool
 	Tuning           session.Tuning
+	// DisputedEntries is statemachine.Upgrade.Decisions.
+	DisputedEntries map[uint64]intent.Decision
 
 	// Logger and AuditLogger must not block: see package logbuffer.
 	Logger, AuditLogger *slog.Logger

@@ -49,6 +49,11 @@ func newBudgetError(budget *quotaDefinition, value, limit int) *Error {
 	return newError(Code_RESOURCE_EXHAUSTED, budget.name, value, "exceeds the budget of %d; split the transaction or raise the budget", limit)
 }
 
+// ExceedsBudget reports whether e is the rejection for one of the budgets.
+func (e *Error) ExceedsBudget() bool {
+	return e.Code == Code_RESOURCE_EXHAUSTED && (e.Field == BudgetWork || e.Field == BudgetViewChanges || e.Field == BudgetHypervisorEntries)
+}
+
 // Proposal describes a request that passes CheckRequest.
 type Proposal struct {
 	// OperationCount is the number of typical operations that have as much work as the request.
@@ -89,6 +94,9 @@ type enforcement struct {
 	guardsClaims bool
 	// addressRoles caches listAddressRoles by network.
 	addressRoles map[uint32]map[netip.Prefix]string
+	accounting   accounting
+	// hasMeasuredViews says that measureViewChanges has started.
+	hasMeasuredViews bool
 }
 
 func (t *transaction) enforce() {
@@ -102,7 +110,7 @@ func (t *transaction) markViolation(err *Error) *Error {
 
 func (t *transaction) chargeWork(work int) *Error {
 	t.work += work
-	if t.isEnforcing && t.work > t.workLimit {
+	if t.isEnforcing && t.work > t.workLimit && t.accounting != accountingWithoutBudgets {
 		return t.markViolation(newBudgetError(budgetWork, t.work, t.workLimit))
 	}
 	return nil
@@ -115,6 +123,8 @@ func (t *transaction) accountChanges() *Error {
 		if err := t.checkQuotas(); err != nil {
 			return err
 		}
+	}
+	if t.isEnforcing && t.accounting != accountingWithoutBudgets {
 		if err := t.checkHypervisorEntries(); err != nil {
 			return err
 		}
@@ -172,7 +182,7 @@ func (t *transaction) checkHypervisorEntries() *Error {
 	for _, change := range t.changes {
 		for _, form := range [...]Resource{change.Old, change.New} {
 			port, isPort := form.(*Port)
-			if !isPort || !change.changesDependencies() {
+			if !isPort || !t.changesDependencies(change) {
 				continue
 			}
 			for binding := range port.ScanBindings {

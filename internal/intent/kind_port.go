@@ -264,8 +264,7 @@ func (p *Port) countMemberEntries() int { return 2 * max(1, p.countMembers()) }
 
 func (p *Port) changesDependencies(other Resource) bool {
 	port, isPut := other.(*Port)
-	return !isPut || !p.hasEqualHypervisors(port) || port.Network != p.Network || !slices.Equal(port.Groups, p.Groups) ||
-		port.NeedsPublicAddresses() != p.NeedsPublicAddresses()
+	return !isPut || !p.hasEqualHypervisors(port) || port.Network != p.Network || !slices.Equal(port.Groups, p.Groups)
 }
 
 func getPortIDFromMAC(_, value []byte) string {

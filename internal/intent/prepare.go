@@ -8,6 +8,9 @@ const maxReusedSize = 64
 // Prepared is a command together with the work on it that needs no current
 // state, and that another goroutine can therefore do ahead of ApplyPrepared.
 type Prepared struct {
+	// Origin may be set after Prepare.
+	Origin Origin
+
 	command    *Command
 	parser     parser
 	operations []operation

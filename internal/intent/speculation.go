@@ -1,7 +1,6 @@
 package intent
 
 import (
-	"iter"
 	"maps"
 	"slices"
 )
@@ -30,6 +29,7 @@ type Speculation struct {
 	// isExecutable is false for a dry run and for a request that is invalid in every state.
 	isExecutable bool
 	rejection    *Error
+	mayMislead   bool
 	cost         Cost
 	// plan is nil if the transaction failed, or writes a hypervisor, a gateway or a migrating port.
 	plan *writePlan
@@ -105,6 +105,7 @@ func (p *Speculation) Run(derive func([]Change) any) {
 	_ = t.begin(&fork.current, p.takePrepared()) // isExecutable excludes an error.
 	var footprint *Footprint
 	footprint, p.cost, p.rejection = t.executeWithFootprint()
+	p.mayMislead = p.rejection == nil && t.hasMeasuredViews && t.mayGetStalePlan()
 	if p.rejection == nil && t.canBePlanned() {
 		p.plan = newWritePlan(t, p.base, footprint)
 		if derive != nil && len(p.plan.createdPorts) < len(p.plan.changes)/4 {
@@ -144,6 +145,9 @@ func (p *Speculation) takePrepared() *Prepared {
 // GetRejection returns the transaction's error at the version of BeginSpeculation, or nil. It follows Run.
 func (p *Speculation) GetRejection() *Error { return p.rejection }
 
+// MayMisleadEarlierRelease reports whether a replica of release 4 or 5 could give the CommitUpload a wrong outcome. It follows Run.
+func (p *Speculation) MayMisleadEarlierRelease() bool { return p.mayMislead }
+
 // GetFootprint returns nil if a CommitUpload cannot use the speculation in any case. It follows Run.
 func (p *Speculation) GetFootprint() *Footprint {
 	if p.plan == nil {
@@ -162,8 +166,9 @@ func (p *Speculation) markObsolete() {
 	}
 }
 
-// recordConcurrentWrites follows every transaction that is applied while there are speculations.
-func (s *State) recordConcurrentWrites(writtenKeys iter.Seq2[tableID, []byte]) {
+// recordConcurrentWrites follows every transaction that is applied while there are uploads.
+func (s *State) recordConcurrentWrites(changes []Change, writtenKeys keySequence) {
+	s.recordWitnessedChanges(changes, writtenKeys)
 	for _, speculation := range s.speculations {
 		if speculation.isObsolete {
 			continue

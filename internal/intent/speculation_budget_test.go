@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,16 +32,23 @@ func (l budgetLimits) applyTo(states ...*intent.State) {
 	}
 }
 
-// findLeastLimits returns the lowest limits at which state accepts request, which must be valid.
-func findLeastLimits(state *intent.State, request *holdfastv1.ApplyRequest) budgetLimits {
+// applyFrom applies command at the next index, as an entry from origin.
+func applyFrom(state *intent.State, origin intent.Origin, command *intent.Command) intent.Outcome {
+	var prepared intent.Prepared
+	prepared.Prepare(command)
+	prepared.Origin = origin
+	return state.ApplyPrepared(state.GetVersion()+1, time.Time{}, &prepared)
+}
+
+// findLeastLimits returns the lowest limits at which state accepts request from origin. It lowers them in the order of budgetIndexes.
+func findLeastLimits(state *intent.State, origin intent.Origin, request *holdfastv1.ApplyRequest, budgetIndexes ...int) budgetLimits {
 	defer highLimits.applyTo(state)
 	limits := highLimits
-	for index := range limits {
+	for _, index := range budgetIndexes {
 		limits[index] = sort.Search(highLimits[index], func(limit int) bool {
 			limits[index] = limit
 			limits.applyTo(state)
-			_, err := state.Snapshot().DryRun(request)
-			return err == nil
+			return applyFrom(state.Snapshot().Fork(), origin, intent.NewTransactionCommand(request)).Result.Error == nil
 		})
 	}
 	return limits
@@ -96,7 +104,7 @@ func TestSpeculationEqualsExecutionAtTheEdgeOfEachBudget(t *testing.T) {
 						window = append(window, generator.GenerateValidRequest())
 					}
 					request := window[0]
-					least := findLeastLimits(state, request)
+					least := findLeastLimits(state, intent.Origin{}, request, 0, 1, 2)
 					// Most of the later requests are valid before this one too.
 					for position, concurrent := range slices.Concat(window[1:], listNeighborRequests(state, intenttest.ListHypervisors()[step%intenttest.HypervisorCount])) {
 						outcome := forkUploadLog(t, state).requireEqualCommit(request, least, concurrent)
@@ -120,14 +128,29 @@ func TestSpeculationEqualsExecutionAtTheEdgeOfEachBudget(t *testing.T) {
 	require.Greater(t, min(hitCount.Load(), lateRejectionCount.Load()), int64(100))
 }
 
-func TestPortOfAnotherTenantInTheNetworkOfAFloatingIPEndsASpeculation(t *testing.T) {
-	state := intent.NewState()
-	applyInBatches(t, state, parseRequest(t, strings.TrimSpace(baseIntent)+`
+// floatingIPRace has a request that exceeds limits only once balancer has been applied.
+type floatingIPRace struct {
+	state             *intent.State
+	request, balancer *holdfastv1.ApplyRequest
+	limits            budgetLimits
+}
+
+func newFloatingIPRace(t *testing.T, featureVersion uint32) floatingIPRace {
+	race := floatingIPRace{
+		state:    intent.NewStateAt(featureVersion),
+		request:  parseRequest(t, `port: {id: vm, network: web, mac: "02:00:00:00:07:01", ips: [10.0.0.102], hypervisor: hv-0}`),
+		balancer: parseRequest(t, `port: {id: balancer, network: public, mac: "02:00:00:00:07:02", ips: [198.18.0.2], hypervisor: hv-1, allowed_address_pairs: [{cidr: 198.18.0.3/32}]}`),
+	}
+	applyInBatches(t, race.state, parseRequest(t, strings.TrimSpace(baseIntent)+`
 network: {id: public, tenant: provider, cidrs: [198.18.0.0/24], provider: {physical_network: public}}
 port: {id: vm, network: web, mac: "02:00:00:00:07:01", ips: [10.0.0.101], hypervisor: hv-0}
 floating_ip: {id: ip, network: public, ip: 198.18.0.1, port: vm}`).Operations)
-	request := parseRequest(t, `port: {id: vm, network: web, mac: "02:00:00:00:07:01", ips: [10.0.0.102], hypervisor: hv-0}`)
-	balancer := parseRequest(t, `port: {id: balancer, network: public, mac: "02:00:00:00:01:02", ips: [198.18.0.2], hypervisor: hv-1, allowed_address_pairs: [{cidr: 198.18.0.3/32}]}`)
-	outcome := forkUploadLog(t, state).requireEqualCommit(request, findLeastLimits(state, request), balancer)
+	race.limits = findLeastLimits(race.state, intent.Origin{}, race.request, 0, 1, 2)
+	return race
+}
+
+func TestPortOfAnotherTenantInTheNetworkOfAFloatingIPEndsASpeculation(t *testing.T) {
+	race := newFloatingIPRace(t, intent.SupportedFeatureVersion)
+	outcome := forkUploadLog(t, race.state).requireEqualCommit(race.request, race.limits, race.balancer)
 	require.Equal(t, intent.Code_RESOURCE_EXHAUSTED, outcome.Result.GetError().GetCode())
 }

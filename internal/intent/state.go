@@ -32,6 +32,8 @@ type State struct {
 	transaction transaction
 	// speculations has the latest one of each upload, by upload index. They affect no outcome.
 	speculations map[uint64]*Speculation
+	// witnesses has the complete uploads of earlier releases, by upload index.
+	witnesses map[uint64]*uploadWitness
 	// writers are the goroutines that StartPrepared has left running.
 	writers sync.WaitGroup
 	// decodeCommand is nil until SetCommandDecoder.
@@ -67,7 +69,7 @@ type Outcome struct {
 	CompletedUpload uint64
 	// Speculated is nil unless a CommitUpload has used a speculation. Replicas may differ in it.
 	Speculated *Speculated
-	// Fatal wraps ErrUnsupported. The entry was not applied, and the replica
+	// Fatal wraps ErrUnsupported or ErrDisputed. The entry was not applied, and the replica
 	// would diverge if it continued.
 	Fatal error
 }
@@ -175,7 +177,7 @@ func (s *State) StartPrepared(index uint64, logTime time.Time, prepared *Prepare
 	}
 	command := prepared.command
 	if commit := command.GetCommitUpload(); commit != nil {
-		return s.applyCommitUpload(index, logTime, commit)
+		return s.applyCommitUpload(index, logTime, commit, prepared.Origin)
 	}
 	if err := checkSupported(command); err != nil {
 		return Outcome{Fatal: fmt.Errorf("log entry %d: %w", index, err)}
@@ -189,7 +191,7 @@ func (s *State) StartPrepared(index uint64, logTime time.Time, prepared *Prepare
 	case *Command_AcquireBatch:
 		return s.applyAcquires(kind.AcquireBatch)
 	case *Command_UploadSlice:
-		return s.applyUploadSlice(kind.UploadSlice)
+		return s.applyUploadSlice(kind.UploadSlice, prepared.Origin)
 	}
 	return s.applySettingsChange(command.GetSettingsChange())
 }
@@ -220,25 +222,38 @@ func (s *State) applyTransaction(prepared *Prepared) (outcome Outcome) {
 		return Outcome{Result: s.newResult(err)}
 	}
 	outcome.Result = s.executeOnce(prepared.identity, func() (err *Error) {
-		outcome.Changes, err = s.executeTransaction()
+		outcome.Changes, err, outcome.Fatal = s.executeTransaction(prepared.Origin, nil)
 		return err
 	})
+	if outcome.Fatal != nil {
+		return Outcome{Fatal: outcome.Fatal}
+	}
 	outcome.Cost = t.getCost(len(outcome.Changes) > 0)
 	outcome.SettingsChanged = s.endObsoleteMaintenance(outcome.Changes)
 	return outcome
 }
 
-// executeTransaction applies s.transaction, which has begun, whole or not at all.
-func (s *State) executeTransaction() ([]Change, *Error) {
+// executeTransaction applies s.transaction, which has begun, whole or not at all. witness is nil unless it has been uploaded.
+func (s *State) executeTransaction(origin Origin, witness *uploadWitness) (changes []Change, rejection *Error, fatal error) {
 	t := &s.transaction
-	if err := t.execute(); err != nil {
+	t.accounting = s.current.selectAccounting(origin)
+	if rejection = t.execute(); rejection != nil {
 		t.rollBack()
-		return nil, err
+		if decision, err := s.resolveDispute(rejection, origin, witness); decision != DecisionApplied {
+			return nil, rejection, err
+		}
+		t.prepared.Prepare(t.prepared.command)
+		_ = t.begin(&s.current, t.prepared) // It has had no error before.
+		t.accounting = accountingWithoutBudgets
+		if rejection = t.execute(); rejection != nil {
+			t.rollBack()
+			return nil, rejection, nil
+		}
 	}
-	if len(s.speculations) > 0 {
-		s.recordConcurrentWrites(t.scanWrittenKeys())
+	if len(s.speculations)+len(s.witnesses) > 0 {
+		s.recordConcurrentWrites(t.changes, t.scanWrittenKeys())
 	}
-	return s.current.setFeatureVersion(t.changes), nil
+	return s.current.setFeatureVersion(t.changes), nil, nil
 }
 
 func (s *State) newResult(err *Error) *Result {

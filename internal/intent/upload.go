@@ -1,6 +1,7 @@
 package intent
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -81,7 +82,7 @@ func (s *Snapshot) hasCompleteUpload(uploadIndex uint64) bool {
 	return found && header.missingCount == 0
 }
 
-func (s *State) applyUploadSlice(slice *UploadSlice) Outcome {
+func (s *State) applyUploadSlice(slice *UploadSlice, origin Origin) Outcome {
 	uploadIndex := slice.GetUploadIndex()
 	header, found := s.current.findUpload(uploadIndex)
 	if uploadIndex == 0 {
@@ -101,6 +102,7 @@ func (s *State) applyUploadSlice(slice *UploadSlice) Outcome {
 	header.missingCount--
 	if header.missingCount == 0 {
 		outcome.CompletedUpload = uploadIndex
+		s.beginWitness(uploadIndex, origin)
 	}
 	var e encoder
 	e.writeVarint(uint64(header.expiresAtMs))
@@ -129,6 +131,7 @@ func (s *State) deleteUpload(uploadIndex uint64) {
 	for _, key := range keys {
 		uploads.Delete(key)
 	}
+	delete(s.witnesses, uploadIndex)
 	if speculation := s.speculations[uploadIndex]; speculation != nil {
 		speculation.markObsolete()
 		delete(s.speculations, uploadIndex)
@@ -154,7 +157,7 @@ func (s *Snapshot) decodeUpload(uploadIndex uint64, decode func([]byte) (*Comman
 }
 
 // applyCommitUpload has the same outcome with and without a speculation.
-func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *CommitUpload) (outcome Outcome) {
+func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *CommitUpload, origin Origin) (outcome Outcome) {
 	if !s.current.hasCompleteUpload(commit.UploadIndex) {
 		s.current.version = index
 		s.advanceLogTime(logTime)
@@ -175,6 +178,7 @@ func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *Commi
 	if speculation.isObsolete {
 		plan = nil
 	}
+	witness := cmp.Or(s.witnesses[commit.UploadIndex], new(uploadWitness))
 	s.deleteUpload(commit.UploadIndex)
 	s.advanceToTransaction(index, logTime)
 	if !speculation.isExecutable {
@@ -188,16 +192,19 @@ func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *Commi
 		outcome.Speculated = s.installPlan(plan, speculation.changedHypervisors)
 		if outcome.Speculated != nil {
 			outcome.Changes = plan.changes
-			s.recordConcurrentWrites(plan.scanWrittenKeys)
-			s.recordConcurrentWrites(s.transaction.scanWrittenKeys()) // The slots that were allocated again.
+			s.recordConcurrentWrites(plan.changes, plan.scanWrittenKeys)
+			s.recordConcurrentWrites(nil, s.transaction.scanWrittenKeys()) // The slots that were allocated again.
 			return nil
 		}
 		_ = s.transaction.begin(&s.current, speculation.takePrepared()) // isExecutable excludes an error.
-		outcome.Changes, err = s.executeTransaction()
+		outcome.Changes, err, outcome.Fatal = s.executeTransaction(origin, witness)
 		outcome.Cost = s.transaction.getCost(err == nil)
 		outcome.SettingsChanged = s.endObsoleteMaintenance(outcome.Changes) // A transaction with a plan writes no hypervisor.
 		return err
 	})
+	if outcome.Fatal != nil {
+		return Outcome{Fatal: outcome.Fatal}
+	}
 	if len(outcome.Changes) == 0 {
 		outcome.Cost.SwitchCount, outcome.Cost.EntryCount = 0, 0
 	}

@@ -204,7 +204,7 @@ func (t *transaction) collectTenantChanges() {
 	clear(t.tenantIndexes)
 	t.tenantChanges = t.tenantChanges[:0]
 	for _, change := range t.changes {
-		changesDependencies := change.changesDependencies()
+		changesDependencies := t.changesDependencies(change)
 		t.addTenantChange(change.Old, -1, changesDependencies)
 		t.addTenantChange(change.New, 1, changesDependencies)
 		if form := cmp.Or(change.New, change.Old); form.GetKind().hasTenant() {

@@ -20,12 +20,16 @@ const (
 	referrerWork = 2
 )
 
-// changesDependencies reports whether c can change which partitions a view contains.
-func (c Change) changesDependencies() bool {
-	if c.Old == nil {
-		return c.New.changesDependencies(nil)
+// changesDependencies reports whether change can change which partitions a view contains.
+func (t *transaction) changesDependencies(change Change) bool {
+	if change.Old == nil {
+		return change.New.changesDependencies(nil)
 	}
-	return c.Old.changesDependencies(c.New)
+	if change.Old.changesDependencies(change.New) {
+		return true
+	}
+	old, isPort := change.Old.(*Port)
+	return isPort && t.accounting != accountingOfRelease4 && old.NeedsPublicAddresses() != change.New.(*Port).NeedsPublicAddresses()
 }
 
 // side selects the state before or after the transaction.
@@ -98,6 +102,7 @@ type portScanKey struct {
 // measureViewChanges returns the entries that t.changes adds to views or
 // modifies in them, and those that it removes, except the entries of local ports and gateways, and the services that those and floating IPs need.
 func (t *transaction) measureViewChanges() (added, removed int, err *Error) {
+	t.hasMeasuredViews = true
 	m := viewMeter{
 		transaction: t, hypervisorIndexes: map[uint32]int{}, changed: make(map[resourceName]Change, len(t.changes)),
 		entryChanges: map[entry.PartitionID]*[2]int{}, moved: map[partitionSide]bool{}, oldRoutersByNumber: map[uint32]*Router{},
@@ -196,7 +201,7 @@ func (m *viewMeter) addPartition(partition entry.PartitionID) {
 
 // addChange adds the entries that only one form of change has, and the partitions that its dependencies reach.
 func (m *viewMeter) addChange(change Change) {
-	forms, isMoved := [...]Resource{change.Old, change.New}, change.changesDependencies()
+	forms, isMoved := [...]Resource{change.Old, change.New}, m.changesDependencies(change)
 	for side := before; side <= after; side++ {
 		switch form := forms[side].(type) {
 		case *Port:

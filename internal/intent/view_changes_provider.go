@@ -68,7 +68,10 @@ func (m *viewMeter) addProviderEntries(port, other *Port, side side) {
 		return
 	}
 	if !m.hasPublicAddresses(port) && (port.IsInProvider != other.IsInProvider || port.IsInProvider && (port.Hypervisor == 0) != (other.Hypervisor == 0)) {
-		m.addEntries(entry.PartitionNetwork, port.Network, side, len(port.IPs)+len(port.Pairs))
+		m.addEntries(entry.PartitionNetwork, port.Network, side, len(port.IPs))
+		if m.accounting != accountingOfRelease4 {
+			m.addEntries(entry.PartitionNetwork, port.Network, side, len(port.Pairs))
+		}
 	}
 	for _, group := range port.Groups {
 		if count := m.countMemberEntries(port); port.IsInProvider != other.IsInProvider || count > 1 && port.Network != other.Network {

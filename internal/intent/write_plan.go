@@ -60,8 +60,11 @@ func getHypervisor(port *Port) uint32 {
 	return port.Hypervisor
 }
 
+// keySequence has keys, each with its table.
+type keySequence = iter.Seq2[tableID, []byte]
+
 // scanWrittenKeys iterates over the writes since begin. A key may occur several times.
-func (t *transaction) scanWrittenKeys() iter.Seq2[tableID, []byte] {
+func (t *transaction) scanWrittenKeys() keySequence {
 	return func(yield func(tableID, []byte) bool) {
 		for _, offset := range t.undoOffsets {
 			d := decoder{remaining: t.undoLog.buffer[offset:]}

@@ -107,7 +107,7 @@ func (p *Pipeline) PrepareTransaction(ctx context.Context, request *holdfastv1.A
 	charge.cost.OperationCount += max(proposal.OperationCount, len(command)/admission.BytesPerOperation)
 	transaction := &Transaction{
 		ctx: ctx, command: command, requestID: request.RequestId, charge: charge, finish: finish, blocker: p.config.Machine.FindBlocker(request),
-		needsPreflight: proposal.ExceedsBudget || proposal.NeedsRaise || p.failsInlinePreflight(request), unsupported: unsupported,
+		needsPreflight: proposal.ExceedsBudget || proposal.NeedsRaise || p.failsInlinePreflight(request) || p.mayDivideReleases(request), unsupported: unsupported,
 	}
 	if p.config.Machine.GetSettings().FeatureVersion < intent.FeatureVersion4 {
 		return transaction, p.authorizeTransaction(transaction)

@@ -30,7 +30,7 @@ func (p *Pipeline) commitLargeTransaction(transaction *Transaction) {
 			transaction.finish(version, err)
 			return
 		}
-		// The upload has expired, or a CommitUpload whose leader was lost has ended
+		// The upload has expired or was abandoned, or a CommitUpload whose leader was lost has ended
 		// it. In that case the transaction's request_id has a recorded outcome.
 		transaction.isRepeated, transaction.deadline = true, newCommitDeadline()
 	}
@@ -64,6 +64,9 @@ func (p *Pipeline) commitAsUpload(transaction *Transaction) (version uint64, err
 		}
 	}
 	rejection := p.config.Machine.WaitForSpeculation(ctx, uploadIndex)
+	if rejection.GetCode() == intent.Code_ABORTED {
+		return 0, connect.NewError(connect.CodeAborted, rejection)
+	}
 	command := intent.NewCommitUploadCommand(uploadIndex, rejection)
 	if command.Audit = transaction.audit.CloneVT(); command.Audit != nil {
 		command.Audit.Caller, command.Audit.RequestId = transaction.charge.caller, transaction.requestID

@@ -232,8 +232,10 @@ func stopApplying(cause error) {
 }
 
 func (m *Machine) executeCommand(entry consensus.Entry, prepared *intent.Prepared) intent.Outcome {
+	prepared.Origin = m.upgrade.getOrigin(&entry)
 	outcome := m.state.StartPrepared(entry.Index, entry.Time, prepared)
 	if outcome.Fatal != nil {
+		stopAtDispute(entry.Index, outcome.Fatal)
 		stopApplying(outcome.Fatal)
 	}
 	m.advanceHistory(entry)

@@ -52,6 +52,8 @@ type Machine struct {
 	// Pins has the snapshots of the listings in progress.
 	Pins watch.Pins
 
+	upgrade Upgrade
+
 	// A reader holds mutex only for State.ShareSnapshot or a single lookup.
 	mutex   sync.Mutex
 	state   *intent.State

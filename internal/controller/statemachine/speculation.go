@@ -78,6 +78,12 @@ func (m *Machine) runSpeculations(state *intent.State, upload *pendingUpload) {
 		state.FinishSpeculation(speculation)
 		upload.footprint = speculation.GetFootprint()
 		m.mutex.Unlock()
+		if speculation.MayMisleadEarlierRelease() && !isReady {
+			upload.rejection, isReady = &intent.Error{Code: intent.Code_ABORTED}, true
+			close(upload.ready)
+			wait.IsClosedWithin(speculation.Obsolete(), commitTimeout) // The upload stays listed for WaitForSpeculation.
+			return
+		}
 		// The apply loop of a replica whose speculation is still running would wait for it.
 		if wait.IsClosedWithin(speculation.Obsolete(), duration/2) {
 			continue
@@ -110,6 +116,7 @@ func deriveUpdate(changes []intent.Change, speculated *intent.Speculated, update
 
 // WaitForSpeculation returns when the upload, whose slices this replica has applied,
 // should be committed. rejection is the error of its transaction, if that is known.
+// With intent.Code_ABORTED, the transaction must be proposed as one entry instead.
 func (m *Machine) WaitForSpeculation(ctx context.Context, uploadIndex uint64) (rejection *intent.Error) {
 	m.mutex.Lock()
 	position := slices.IndexFunc(m.uploads, func(upload *pendingUpload) bool { return upload.index == uploadIndex })

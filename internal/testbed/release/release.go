@@ -4,6 +4,7 @@ package release
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"os/exec"
@@ -40,13 +41,20 @@ func GetBinary(t testing.TB) string {
 // GetBinaryAt is GetBinary for the release at commit.
 func GetBinaryAt(t testing.TB, commit string) string {
 	t.Helper()
+	return GetProgramAt(t, commit, nil)
+}
+
+// GetProgramAt is GetBinaryAt for the main package with mainSource, which may import the internal packages at commit.
+// It returns holdfast if mainSource is nil.
+func GetProgramAt(t testing.TB, commit string, mainSource []byte) string {
+	t.Helper()
 	if _, err := run(exec.Command("git", "cat-file", "-e", commit)); err != nil {
 		if os.Getenv("CI") == "" {
 			t.Skipf("the checkout lacks commit %s: %v", commit, err)
 		}
 		t.Fatalf("the checkout lacks commit %s: %v", commit, err)
 	}
-	path, err := getCachedBinary(commit)
+	path, err := getCachedBinary(commit, mainSource)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,7 +63,7 @@ func GetBinaryAt(t testing.TB, commit string) string {
 
 var buildMutex sync.Mutex
 
-func getCachedBinary(commit string) (string, error) {
+func getCachedBinary(commit string, mainSource []byte) (string, error) {
 	buildMutex.Lock()
 	defer buildMutex.Unlock()
 	cache, err := os.UserCacheDir()
@@ -63,14 +71,17 @@ func getCachedBinary(commit string) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(cache, "holdfast", commit+"-"+runtime.Version(), "holdfast")
+	if mainSource != nil {
+		path = fmt.Sprintf("%s-%x", path, sha256.Sum256(mainSource))
+	}
 	if _, err := os.Stat(path); err == nil {
 		return path, nil
 	}
-	return path, buildBinary(commit, path)
+	return path, buildBinary(commit, path, mainSource)
 }
 
 // buildBinary creates path by a rename, so concurrent test processes never run a partial file.
-func buildBinary(commit, path string) error {
+func buildBinary(commit, path string, mainSource []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
@@ -83,12 +94,18 @@ func buildBinary(commit, path string) error {
 	if err != nil {
 		return err
 	}
-	archive := filepath.Join(source, "source.tar")
+	archive, target := filepath.Join(source, "source.tar"), "./cmd/holdfast"
+	if mainSource != nil {
+		target = "./main.go"
+		if err := os.WriteFile(filepath.Join(source, target), mainSource, 0o644); err != nil {
+			return err
+		}
+	}
 	for _, command := range []*exec.Cmd{
 		exec.Command("git", "-C", root, "archive", "--output", archive, commit),
 		exec.Command("tar", "-C", source, "-xf", archive),
 		exec.Command("go", "build", "-C", source, "-buildvcs=false", "-trimpath", "-o", "holdfast",
-			"-ldflags", "-X github.com/nalora-cloud/holdfast/internal/buildinfo.version="+commit[:len(BuildVersion)], "./cmd/holdfast"),
+			"-ldflags", "-X github.com/nalora-cloud/holdfast/internal/buildinfo.version="+commit[:len(BuildVersion)], target),
 	} {
 		if _, err := run(command); err != nil {
 			return err

@@ -1,0 +1,22 @@
+# An upgrade dropped transactions that release 4 had acknowledged
+
+**Found by** an independent tester (a model).
+
+**Symptom.** Release 4 bound 4,500 ports with address pairs in a provider network. Each controller that was upgraded to release 5 replayed that entry, rejected it for `transaction_view_changes`, and stayed `current`. After the third upgrade no controller had it.
+
+**Cause.** Release 5 changed two charges without a test of the feature version: a pair counts when a provider port is bound, and a port's first pair changes its dependencies. Both releases are in use, so feature version 4 has two meanings, and reverting the lines would apply what release 5 has rejected. Release 5 never charges less, so an entry is disputed exactly if it exceeds a budget there and not in release 4.
+
+**Evidence.** The commands, the entry headers, the peer messages and Pebble's options of both releases are alike. The trailer of a checkpoint differs, but a directory need not have one. Two traces tell which release ran last:
+
+- Release 5 formats the ring at every start, so a marker file of 20 bytes has never seen it.
+- The ring stays after a downgrade. The runtime record then decides: release 4 stamps it in nanoseconds, and release 5 in microseconds. One such record in 1,000 passes for release 5's, and a reboot removes it.
+
+**Fix.** The first start stores the conclusion in `previous-release`, before it overwrites those traces. The nonces of earlier releases are odd and this release's are even, so each entry shows whether this release proposed it. An earlier release's entry is charged as the previous release charged it, so an upgrade changes no replica's state. This release's own entries get the charges of release 5 on every replica, and while members may run release 4, it commits a rejection in place of a transaction that exceeds a budget. If the previous release is unknown, a replica executes a rejected entry both ways, and stops if the outcomes differ.
+
+Stopping at every disputed entry would have been simpler, but any tenant of a mixed cluster could then have stopped all upgraded controllers. Giving an entry back after release 5 has dropped it was rejected too: later transactions were acknowledged on the state without it.
+
+**Stale plans.** Releases 4 and 5 may also have acknowledged an upload [through a stale plan](speculation-read-sets.md). A replica keeps the state at the last slice of such a release's upload, and the changes since. If the commit then fails in the meter of the view changes, it passed at that state, and no change was one that the proposer would have noticed, the replica applies it as the proposer did. If the provider network has changed and the rest cannot be shown, it stops. Before feature version 6, this release proposes a transaction that could mislead those replicas as one entry.
+
+**Tests.** `TestEachReleaseComputesTheSameCostsOutcomesAndState` builds the state machine of releases 2 to 5 from the history, and probes generated transactions at the edge of each budget. `TestUpgradeKeepsTheOutcomeOnWhichReleases4And5Disagree`, `TestMembersOfRelease4AndThisReleaseAgreeWhicheverProposes` and `TestControllerThatCannotTellTheReleaseStopsUntilTheOperatorDecides` run the released binaries. `TestCommitThatAnEarlierReleaseHasAcknowledgedThroughAStalePlanIsApplied` covers the plans.
+
+**Cost.** At feature version 4, a cluster with provider networks and address pairs that does not come from release 5 executes each transaction twice, and large ones one at a time. That check precedes the proposal, so a concurrent write can still divide a member of release 4 from the others until it is upgraded.
