@@ -56,6 +56,7 @@ func (r *Replica) applyMembership(next *schema.Membership) {
 		}
 	}
 	r.setMembership(next)
+	r.restartConfirmation()
 	r.hasPendingMembership = false
 	if self := next.FindMember(r.Name); r.raft != nil && !next.IsJoint() && self.GetId() == r.self.id && self.JoiningId == raft.None {
 		r.state.PreviousIds = nil

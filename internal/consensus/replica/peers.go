@@ -52,9 +52,9 @@ type peer struct {
 	// synced is the peer's last announcement, which arrived at syncedAt.
 	synced   syncedEntry
 	syncedAt time.Duration
-	// confirmedIndex is the announced index in the peer's first answer to the current confirmation, if hasConfirmed is set.
-	confirmedIndex uint64
-	hasConfirmed   bool
+	// confirmedIndex is the announced index in the peer's first answer to the current confirmation, which it has given as confirmedID, or 0.
+	// A member that has lost its disk answers under a new ID, and knows nothing of what the former one has announced.
+	confirmedIndex, confirmedID uint64
 
 	// vote is one that the peer has granted to this candidate.
 	vote          *raftpb.Message

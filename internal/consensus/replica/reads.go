@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -233,7 +234,7 @@ func (r *Replica) confirmReads() time.Duration {
 		return r.nextConfirmationAt
 	}
 	for _, p := range r.peers {
-		p.hasConfirmed = false
+		p.confirmedID = raft.None
 		if p.readRequest != nil {
 			r.confirming = append(r.confirming, confirmingRequest{p, p.readRequest})
 			p.readRequest = nil
@@ -242,7 +243,7 @@ func (r *Replica) confirmReads() time.Duration {
 	r.hasReadRequests, r.hasUrgentRequests = false, false
 	r.nextConfirmationAt = r.now + confirmationInterval
 	r.firstConfirmation, r.readIndex, r.staleHeartbeatCounter = r.confirmationCount+1, 0, r.lastHeartbeatCounter
-	r.self.confirmedIndex, r.self.hasConfirmed = r.getAnnouncedIndex(r.term), true
+	r.self.confirmedIndex, r.self.confirmedID = r.getAnnouncedIndex(r.term), r.self.id
 	r.requestReadIndex()
 	return never
 }
@@ -254,8 +255,8 @@ func (r *Replica) requestReadIndex() {
 }
 
 func (r *Replica) recordConfirmation(from *peer, response *raftpb.Message) {
-	if !from.hasConfirmed && decodeCounter(response.Context) > r.staleHeartbeatCounter && r.peersByID[response.GetFrom()] == from {
-		from.confirmedIndex, from.hasConfirmed = response.GetIndex(), true
+	if from.confirmedID == raft.None && decodeCounter(response.Context) > r.staleHeartbeatCounter && r.peersByID[response.GetFrom()] == from {
+		from.confirmedIndex, from.confirmedID = response.GetIndex(), response.GetFrom()
 	}
 }
 
@@ -272,7 +273,7 @@ func (r *Replica) answerReads(states []raft.ReadState) {
 func (r *Replica) coversSharedCommits(index uint64) bool {
 	return schema.HasMajority(r.voterSets, func(id uint64) bool {
 		p := r.peersByID[id]
-		return p != nil && p.hasConfirmed && p.confirmedIndex <= index
+		return p != nil && p.confirmedID == id && p.confirmedIndex <= index
 	})
 }
 
@@ -300,6 +301,15 @@ func (r *Replica) answerConfirmedReads() {
 		} else {
 			r.sendControl(waiting.from, &schema.Control{Body: &schema.Control_ReadResponse{ReadResponse: response}})
 		}
+	}
+	r.confirming = r.confirming[:0]
+}
+
+// restartConfirmation follows a change of the membership. A majority of the new voters need not know what the former ones have committed.
+func (r *Replica) restartConfirmation() {
+	for _, waiting := range r.confirming {
+		// The answer to a later request covers the earlier ones.
+		waiting.from.readRequest, r.hasReadRequests, r.hasUrgentRequests = cmp.Or(waiting.from.readRequest, waiting.request), true, true
 	}
 	r.confirming = r.confirming[:0]
 }

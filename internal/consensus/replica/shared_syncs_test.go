@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
@@ -60,6 +63,49 @@ func TestReadIncludesAWriteThatOnlyAFollowerKnowsToBeCommitted(t *testing.T) {
 		}
 		require.Less(t, leader.replica.state.CommitIndex, s.acknowledgedIndex)
 		require.NoError(t, s.waitForOutcome(s.read(leader))) // The simulation checks its index.
+	}
+}
+
+// One of the two voters that have committed the write loses its disk and rejoins, while the heartbeats of the other are delayed.
+func TestReadIncludesASharedCommitAcrossAChangeOfVoters(t *testing.T) {
+	for heartbeatDelay := 50 * time.Millisecond; heartbeatDelay < 300*time.Millisecond; heartbeatDelay += 10 * time.Millisecond {
+		s := newSimulation(1, 3, 1)
+		useDistantVoters(s)
+		s.overlapsSyncs, s.alwaysSharesSyncs, s.getVerdicts = true, true, func(*simulatedNode) []health.Suspect { return nil }
+		s.startAll()
+		s.runFor(time.Second)
+		leader, reader := s.findLeader(), s.nodes[3]
+		followers := slices.DeleteFunc(slices.Clone(s.nodes[:3]), func(n *simulatedNode) bool { return n == leader })
+		proposer, wiped := followers[0], followers[1]
+		require.NoError(t, s.proposeAndWait(proposer)) // The leader's announcement starts those of the followers.
+		leader.replica.nextConfirmationAt = s.now + time.Second // No periodic confirmation precedes that of the read.
+		s.runFor(20 * time.Millisecond)
+		leader.diskStalledUntil = s.now + 60*time.Millisecond
+		s.getLink(wiped, leader).isBlocked = true
+		require.NoError(t, s.proposeAndWait(proposer))
+		require.Less(t, leader.replica.state.CommitIndex, s.acknowledgedIndex)
+
+		var answeredIndexes []uint64
+		firstSequence, delayEndsAt := reader.replica.lastRoundSequence+1, s.now+heartbeatDelay
+		s.onSend = func(from, to *simulatedNode, message schema.Message) {
+			isConfirming := slices.ContainsFunc(leader.replica.confirming, func(waiting confirmingRequest) bool {
+				return waiting.from.name == reader.name && waiting.request.Sequence >= firstSequence
+			})
+			if from == proposer && message.Raft.GetType() == raftpb.MsgHeartbeatResp && isConfirming && s.now < delayEndsAt {
+				message.Raft.Context = nil
+			}
+			if response := message.Control.GetReadResponse(); to == reader && response.GetSequence() >= firstSequence {
+				answeredIndexes = append(answeredIndexes, response.Index)
+			}
+		}
+		s.read(reader)
+		s.runFor(30 * time.Millisecond)
+		wiped.powerOff()
+		wiped.disk, s.getLink(wiped, leader).isBlocked = simulatedDisk{state: &schema.DiskState{}}, false
+		wiped.start()
+		s.runFor(time.Second)
+		require.NotEmpty(t, answeredIndexes)
+		assert.GreaterOrEqual(t, slices.Min(answeredIndexes), s.acknowledgedIndex, "heartbeats delayed by %s", heartbeatDelay)
 	}
 }
 
