@@ -46,7 +46,7 @@ type ForceOptions struct {
 // of a new incarnation, and commits its whole log. The other members stay registered:
 // each rejoins, in its former role, once it is started with an empty data directory.
 //
-// It fails, and changes nothing, if a running member leads or belongs to another incarnation, or if
+// It fails, and changes nothing, if a running member has a leader or belongs to another incarnation, or if
 // one has a better log, or reported one before this member stopped. It returns the members that did not answer now.
 func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []string, err error) {
 	if err := validateClusterID(options.ClusterID); err != nil {
@@ -61,7 +61,8 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 			write.AppendCommitted(schema.NewCommandEntry(schema.EntryHeader{UnixNano: time.Now().UnixNano()}, options.Command))
 		}
 		for _, name := range options.LostNames {
-			if write.Membership.FindMember(name) == nil {
+			// A member that was added after the end of this log can have reported its own.
+			if write.Membership.FindMember(name) == nil && !slices.ContainsFunc(directory.disk.State.BetterLogs, func(log *schema.LogEnd) bool { return log.Name == name }) {
 				return nil, fmt.Errorf("lost member %q does not exist", name)
 			}
 		}
@@ -73,6 +74,9 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 			}
 			if report.IsLeader {
 				return nil, fmt.Errorf("%w: %s is its leader", ErrHasQuorum, report.Name)
+			}
+			if report.HasLeader {
+				return nil, fmt.Errorf("%w: %s follows a leader", ErrHasQuorum, report.Name)
 			}
 		}
 		if err := replica.CheckBestLog(directory.disk, reports, options.LostNames); err != nil || options.Machine == nil {
