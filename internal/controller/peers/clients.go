@@ -92,12 +92,27 @@ func (p *Clients) GetStateClient(member consensus.Member) peerapiconnect.StateSe
 	return p.getRemote(member).state
 }
 
-// requireMembership fails the calls of a controller that is no member, each of which would leave a denial in an audit log.
+// incarnationHeader has the origin and the cluster ID of the calling controller.
+const incarnationHeader = "Holdfast-Incarnation"
+
+// CheckIncarnation fails unless the call with header may be from the incarnation of local. Members keep their names
+// and addresses across a forced quorum or a restore, but the versions and sessions of one incarnation mean nothing in another.
+func CheckIncarnation(header http.Header, local *consensus.Node) error {
+	var caller holdfastv1.LocalStatus
+	_, _ = fmt.Sscanf(header.Get(incarnationHeader), "%d %q", &caller.Origin, &caller.ClusterId) // An earlier release states none.
+	if caller.IsInOtherCluster(local.GetClusterID(), local.GetOrigin()) {
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("it belongs to cluster %q, which is not the caller's incarnation of %q", local.GetClusterID(), caller.ClusterId))
+	}
+	return nil
+}
+
+// requireMembership fails the calls of a controller that is no member, each of which would leave a denial in an audit log. It sets incarnationHeader.
 func (p *Clients) requireMembership(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		if !p.config.Node.IsPeer(p.config.LocalName) {
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the calling controller %q is not a member", p.config.LocalName))
 		}
+		request.Header().Set(incarnationHeader, fmt.Sprintf("%d %q", p.config.Node.GetOrigin(), p.config.Node.GetClusterID()))
 		return next(ctx, request)
 	}
 }
