@@ -32,12 +32,14 @@ type applyBehavior func(ctx context.Context) error
 type fakeController struct {
 	holdfastv1connect.UnimplementedIntentServiceHandler
 	holdfastv1connect.UnimplementedClusterServiceHandler
-	cluster   *fakeCluster
-	member    *holdfastv1.Member
-	server    *http.Server
-	behavior  atomic.Pointer[applyBehavior]
-	isPaused  atomic.Bool
-	clusterID atomic.Pointer[string]
+	cluster  *fakeCluster
+	member   *holdfastv1.Member
+	server   *http.Server
+	behavior atomic.Pointer[applyBehavior]
+	isPaused atomic.Bool
+	// isCompacted makes Watch fail at once.
+	isCompacted atomic.Bool
+	clusterID   atomic.Pointer[string]
 
 	// editStatus, if set, changes each LocalStatus.
 	editStatus atomic.Pointer[func(*holdfastv1.LocalStatus)]
@@ -99,6 +101,13 @@ func (c *fakeCluster) newClient(t testing.TB, disableHedging bool) *client.Clien
 // newUnaryClient returns a client that is seeded with the last controller only and
 // has connected to all of them.
 func (c *fakeCluster) newUnaryClient(t testing.TB, disableHedging bool) *client.Client {
+	apiClient := c.newConnectingClient(t, disableHedging)
+	require.Eventually(t, func() bool { return apiClient.CountHealthyEndpoints() == len(c.controllers) }, 20*time.Second, time.Millisecond)
+	return apiClient
+}
+
+// newConnectingClient knows only the last controller.
+func (c *fakeCluster) newConnectingClient(t testing.TB, disableHedging bool) *client.Client {
 	credentials, err := c.authority.Issue(pki.Identity{Role: pki.RoleOperator, Name: "test"})
 	require.NoError(t, err)
 	apiClient, err := client.New(client.Config{
@@ -109,7 +118,6 @@ func (c *fakeCluster) newUnaryClient(t testing.TB, disableHedging bool) *client.
 	})
 	require.NoError(t, err)
 	t.Cleanup(apiClient.Close)
-	require.Eventually(t, func() bool { return apiClient.CountHealthyEndpoints() == len(c.controllers) }, 20*time.Second, time.Millisecond)
 	return apiClient
 }
 

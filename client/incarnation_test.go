@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // Watch sends one response, and then passes the end of its stream to the controller's behavior.
 func (c *fakeController) Watch(ctx context.Context, _ *connect.Request[holdfastv1.WatchRequest], stream *connect.ServerStream[holdfastv1.WatchResponse]) error {
+	if c.isCompacted.Load() {
+		return connect.NewError(connect.CodeOutOfRange, errors.New("the version is compacted"))
+	}
 	_ = stream.Send(&holdfastv1.WatchResponse{Version: 7}) // ctx ends too.
 	<-ctx.Done()
 	return (*c.behavior.Load())(ctx)

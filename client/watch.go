@@ -72,6 +72,7 @@ func (c *Client) findPage(ctx context.Context, request *holdfastv1.ListRequest) 
 		defer cancel()
 		return newIntentStub(target).List(ctx, connect.NewRequest(request))
 	}
+	c.pool.waitForConnections(ctx)
 	var unresponsive []*endpoint
 	for _, target := range c.pool.getEndpoints() {
 		if !target.isResponsive() {
@@ -168,6 +169,9 @@ func followStream[Response any](ctx context.Context, owner *pool, mayUseLeader b
 				failure = connect.NewError(connect.CodeUnavailable, failure)
 			}
 			if connect.CodeOf(failure) == connect.CodeOutOfRange {
+				if owner.waitForConnections(ctx); conflict == nil && owner.selectEndpoint(func(e *endpoint) bool { return slices.Contains(tried, e) }) != nil {
+					continue
+				}
 				return fmt.Errorf("%w: %w", ErrCompacted, failure)
 			}
 			outage, roundStart = outage+min(time.Since(roundStart), connectTimeout), time.Now()

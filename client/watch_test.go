@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -88,4 +89,30 @@ func checkSilentControllerLeavesTimeForTheHolderOfAListing(t *testing.T) {
 		silent.isPaused.Store(false)
 		require.NoError(t, err, "holder %d", holderIndex)
 	}
+}
+
+func TestVersionIsNotCompactedWhileItsHolderIsStillConnecting(t *testing.T) {
+	virtualtime.Run(t, func() {
+		errServed := errors.New("the watch has been served")
+		for name, read := range map[string]func(*client.Client) error{
+			"watch": func(apiClient *client.Client) error {
+				return apiClient.Watch(t.Context(), &holdfastv1.WatchRequest{}, func(*holdfastv1.WatchResponse) error { return errServed })
+			},
+			"page": func(apiClient *client.Client) error {
+				_, err := apiClient.ListPage(t.Context(), &holdfastv1.ListRequest{Version: 7}, 0)
+				return cmp.Or(err, errServed)
+			},
+		} {
+			cluster := startFakeCluster(t, 2)
+			holder, restarted := cluster.controllers[0], cluster.controllers[1]
+			holder.isPaused.Store(true)
+			time.AfterFunc(300*time.Millisecond, func() { holder.isPaused.Store(false) })
+			restarted.isCompacted.Store(true)
+			restarted.setBehavior(failWithCode(connect.CodeOutOfRange))
+			if name == "watch" {
+				holder.setBehavior(failWithCode(connect.CodeCanceled))
+			}
+			require.ErrorIs(t, read(cluster.newConnectingClient(t, false)), errServed, name)
+		}
+	})
 }
