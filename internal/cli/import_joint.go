@@ -44,33 +44,35 @@ func (i *importer) selectJointItems(pending []intentfile.Item) (joint []intentfi
 			isReferenced[intentfile.Name{Kind: "port", ID: put.GetFloatingIp().GetPort()}] = true
 		}
 	}
-	for _, item := range creations {
-		if name := intentfile.GetTargetName(item.Operation); joint != nil && (isReferentKind(name.Kind) || isReferenced[name]) {
-			joint = append(joint, item)
-		}
+	if joint == nil {
+		return nil, nil
 	}
-	return joint, nil
+	return append(slices.DeleteFunc(creations, func(item intentfile.Item) bool {
+		name := intentfile.GetTargetName(item.Operation)
+		return !isReferentKind(name.Kind) && !isReferenced[name]
+	}), joint...), nil
 }
 
-// importJointly applies items in one transaction. If that exceeds a limit, it first applies those of their batches that are valid alone.
+// importJointly applies items in one transaction. While that exceeds a limit, it first applies those of their batches that are valid alone, with ever smaller batches.
 func (i *importer) importJointly(ctx context.Context, items []intentfile.Item) error {
-	if len(items) <= intent.MaxOperations {
-		if err := i.applyTransaction(ctx, items); connect.CodeOf(err) != connect.CodeResourceExhausted {
-			return err
+	const batchSizeDivisor = 8
+	for batchSize := i.batchSize; len(items) > 0; batchSize = (batchSize + batchSizeDivisor - 2) / batchSizeDivisor {
+		if len(items) <= intent.MaxOperations {
+			if err := i.applyTransaction(ctx, items); connect.CodeOf(err) != connect.CodeResourceExhausted || batchSize == 0 {
+				return err
+			}
+		} else if batchSize == 0 {
+			return newExitError(exitInvalid, "%s: this and %d further changes are rejected one by one, and together exceed the limit of %d operations per transaction",
+				items[0].Location, len(items)-1, intent.MaxOperations)
 		}
-	}
-	var rejected []intentfile.Item
-	for batch := range slices.Chunk(items, i.batchSize) {
-		if err := i.importBatch(ctx, splitIntoUnits(batch)); isConflict(err) {
-			rejected = append(rejected, i.selectPending(batch)...)
-		} else if err != nil {
-			return err
+		for batch := range slices.Chunk(items, batchSize) {
+			if err := i.importBatch(ctx, splitIntoUnits(batch)); err != nil && !isConflict(err) {
+				return err
+			}
 		}
+		items = i.selectPending(items)
 	}
-	if len(rejected) == 0 {
-		return nil
-	}
-	return i.applyTransaction(ctx, rejected)
+	return nil
 }
 
 func splitIntoUnits(items []intentfile.Item) (units []importUnit) {

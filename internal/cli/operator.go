@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/nalora-cloud/holdfast/client"
 	"github.com/nalora-cloud/holdfast/internal/pki"
@@ -36,6 +38,8 @@ type operator struct {
 	output  *bufio.Writer
 	format  string
 	timeout time.Duration
+	// lastIssuedAt is the issued_at of the last transaction that was sent.
+	lastIssuedAt atomic.Pointer[timestamppb.Timestamp]
 }
 
 // operatorOptions configures defineOperatorCommand.

@@ -8,10 +8,12 @@ import (
 	"io"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/client"
@@ -74,9 +76,9 @@ func (o *operator) runTransaction(content intentfile.Content, options transactio
 	case errors.Is(err, client.ErrOutcomeUnknown) && connect.CodeOf(err) == connect.CodeOutOfRange:
 		return fmt.Errorf("%w\nto resolve the outcome, read the resources", err)
 	case errors.Is(err, client.ErrOutcomeUnknown):
-		return fmt.Errorf("%w\nto resolve the outcome, repeat the command now with --request-id %s", err, request.RequestId)
+		return fmt.Errorf("%w\nto resolve the outcome, repeat the command now with --request-id %s", err, o.formatRequestID(request))
 	case err != nil && mayBeRepeated:
-		return explainUnresolvedRequest(err, request.RequestId)
+		return explainUnresolvedRequest(err, cmp.Or(options.requestID, request.RequestId))
 	case err != nil:
 		return err
 	}
@@ -91,6 +93,28 @@ func (o *operator) runTransaction(content intentfile.Content, options transactio
 		}
 		printLine(output, "dry run: %s at version %d; nothing was applied", formatCount(len(result.Changes), "change"), result.Version)
 	})
+}
+
+// issueTimeSeparator precedes the issued_at in a value of --request-id. With a new issued_at, a
+// repetition after the record of the first attempt has expired would be applied again instead of refused.
+const issueTimeSeparator = "@issued-at="
+
+// formatRequestID returns the value of --request-id that repeats the last attempt of request.
+func (o *operator) formatRequestID(request *holdfastv1.ApplyRequest) string {
+	return request.RequestId + issueTimeSeparator + cmp.Or(request.IssuedAt, o.lastIssuedAt.Load()).AsTime().Format(time.RFC3339Nano)
+}
+
+// parseRequestID is the inverse of formatRequestID. issuedAt is nil if text has no time.
+func parseRequestID(text string) (requestID string, issuedAt *timestamppb.Timestamp, err error) {
+	requestID, timeText, hasTime := strings.Cut(text, issueTimeSeparator)
+	if !hasTime {
+		return text, nil, nil
+	}
+	parsed, err := time.Parse(time.RFC3339Nano, timeText)
+	if err != nil || requestID == "" {
+		return "", nil, newExitError(exitInvalid, "--request-id %q: expected an ID before %q, and an RFC 3339 time after it", text, issueTimeSeparator)
+	}
+	return requestID, timestamppb.New(parsed), nil
 }
 
 // explainUnresolvedRequest keeps exitUnavailable from denying an earlier attempt with requestID.
@@ -111,13 +135,17 @@ func newTransactionRequest(content intentfile.Content, options transactionOption
 	if len(content.Requests) == 1 {
 		fromFile = content.Requests[0]
 	}
+	requestID, issuedAt, err := parseRequestID(options.requestID)
+	if err != nil {
+		return nil, err
+	}
 	request := client.NewApplyRequest()
-	request.RequestId = cmp.Or(options.requestID, fromFile.GetRequestId())
+	request.RequestId = cmp.Or(requestID, fromFile.GetRequestId())
 	if request.RequestId == "" {
-		// No earlier command has the generated ID, so the client dates each attempt. The reads before one can take minutes.
+		// No earlier command has the generated ID, so applyItems dates each attempt. The reads before one can take minutes.
 		request.IssuedAt = nil
 	}
-	request.IssuedAt = cmp.Or(fromFile.GetIssuedAt(), request.IssuedAt)
+	request.IssuedAt = cmp.Or(issuedAt, fromFile.GetIssuedAt(), request.IssuedAt)
 	request.DryRun = options.isDryRun || fromFile.GetDryRun()
 	return request, options.wait.validate()
 }
@@ -178,7 +206,9 @@ func (o *operator) applyItems(request *holdfastv1.ApplyRequest, items []intentfi
 	request.Operations = getOperations(items)
 	ctx, cancel := o.newCallContext()
 	defer cancel()
-	response, err := o.client.ApplyWithResponse(ctx, request)
+	dated := &holdfastv1.ApplyRequest{RequestId: request.RequestId, IssuedAt: cmp.Or(request.IssuedAt, timestamppb.Now()), Operations: request.Operations, DryRun: request.DryRun}
+	o.lastIssuedAt.Store(dated.IssuedAt)
+	response, err := o.client.ApplyWithResponse(ctx, dated)
 	if err == nil {
 		return response, nil
 	}

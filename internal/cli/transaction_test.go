@@ -2,8 +2,10 @@ package cli
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intentfile"
@@ -23,4 +25,18 @@ func TestRepeatedSecurityGroupIsNoDifference(t *testing.T) {
 	}
 	require.True(t, isSameResource(newPort("b", "a", "b"), newPort("b", "a")))
 	require.False(t, isSameResource(newPort("b", "b"), newPort("b", "a")))
+}
+
+func TestAdvisedRequestIDRepeatsTheIssueTime(t *testing.T) {
+	var first operator
+	first.lastIssuedAt.Store(timestamppb.New(time.Unix(1.8e9, 123456789)))
+	advised := first.formatRequestID(&holdfastv1.ApplyRequest{RequestId: "generated"})
+	repeated, err := newTransactionRequest(intentfile.Content{}, transactionOptions{requestID: advised, wait: waitOptions{timeout: maximumWaitTimeout}})
+	require.NoError(t, err)
+	require.Equal(t, "generated", repeated.RequestId)
+	require.Equal(t, first.lastIssuedAt.Load().AsTime(), repeated.IssuedAt.AsTime())
+	require.Equal(t, advised, new(operator).formatRequestID(repeated))
+
+	_, err = newTransactionRequest(intentfile.Content{}, transactionOptions{requestID: advised[:len(advised)-1]})
+	require.ErrorContains(t, err, "RFC 3339")
 }

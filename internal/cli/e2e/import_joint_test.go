@@ -54,6 +54,27 @@ func TestImportFindsAnExchangeAmongMoreChangesThanOneTransactionTakes(t *testing
 	require.Contains(t, runWithInput(t, running, "", "get", "port", "p0"), fmt.Sprintf("02:00:00:00:%02x:%02x", portCount/2/256, portCount/2%256))
 }
 
+func TestImportFindsJointChangesInEveryBatch(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	// Every port joins a new group, and one in 500 exchanges its MAC with one in another batch.
+	formatPorts := func(shift int, groups string) string {
+		const portCount = intent.MaxOperations + 2000
+		var file strings.Builder
+		for index := range portCount {
+			address := index
+			if index%500 == 0 {
+				address = (index + shift*portCount/2) % portCount
+			}
+			fmt.Fprintf(&file, "- port: {id: p%d, network: web, mac: \"02:00:00:00:%02x:%02x\", security_groups: [%s]}\n", index, address/256, address%256, groups)
+		}
+		return file.String() + "- network: {id: web, tenant: acme, cidrs: [10.0.0.0/24]}\n"
+	}
+	runWithInput(t, running, formatPorts(0, ""), "import", "-f", "-")
+	runWithInput(t, running, formatPorts(1, "new")+"- security_group: {id: new, tenant: acme}", "import", "-f", "-")
+	require.Regexp(t, `(?s)02:00:00:00:2a:f8.*new`, runWithInput(t, running, "", "get", "port", "p0", "-o", "yaml"))
+}
+
 func TestExportOfATenantCanBeDeletedAndAppliedAgain(t *testing.T) {
 	t.Parallel()
 	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
