@@ -146,6 +146,11 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
 - [A tenant took addresses through its MAC or its gateway](claimed-addresses.md)
 - [An adoption left the agent's saved input unreadable](input-after-an-adoption.md)
+- [`force-quorum` advised a `--lost` that it then refused](lost-member-beyond-the-log.md)
+- [`force-quorum` split a cluster whose leader it could not reach](forced-quorum-beside-followers.md)
+- [`import` failed with many changes and a few joint ones](joint-changes-in-every-batch.md)
+- [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
+- [A read missed an acknowledged write while a voter rejoined](stale-read-across-a-rejoin.md)
 - [An answer that crossed a claim displaced the new holder](crossed-claims.md)
 - [An empty or half-loaded Neutron database deleted the intent](neutron-incomplete-database.md)
 - [Intermittent failures of the tests with real controllers](stalls-in-cluster-tests.md)
@@ -161,6 +166,8 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Single packets that a shared miss meter drops](shared-miss-meters.md)
 - [`status` hid the surviving disk](status-of-an-empty-disk.md)
 - [Tests with real packets failed when a process stalled](stalls-in-packet-tests.md)
+- [The advised repetition of a command applied it twice](late-repetition-of-a-command.md)
+- [The client reported a version as compacted too early](compacted-while-connecting.md)
 - [The owner of a replayed connection](owner-of-a-replayed-connection.md)
 - [`trace` assumed one location, a tunnel and a router](trace-locations-and-paths.md)
 - [A `force-quorum` that failed had forced the quorum](failed-force-quorum.md)
@@ -361,5 +368,6 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Verdicts on the limits of consensus and recovery](verdicts-consensus.md)
 - [Verdicts on the limits of the flow pipeline](verdicts-flows.md)
 - [Verify and adopt could not finish at 4,000 hypervisors](fleet-query-timeout.md)
+- [Waits, verifications and adoptions crossed incarnations](peer-calls-across-incarnations.md)
 - [Wrong verdicts of `trace`](trace-verdicts.md)
 - [Young connections did not survive a migration](young-connections-in-a-migration.md)
