@@ -153,6 +153,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A read missed an acknowledged write while a voter rejoined](stale-read-across-a-rejoin.md)
 - [An answer that crossed a claim displaced the new holder](crossed-claims.md)
 - [An empty or half-loaded Neutron database deleted the intent](neutron-incomplete-database.md)
+- [Audit records of acknowledged writes were dropped, or never written](audit-records-dropped-or-orphaned.md)
 - [Intermittent failures of the tests with real controllers](stalls-in-cluster-tests.md)
 - [`member remove` skipped its check in a star](removal-without-a-check.md)
 - [`member replace` refused non-voters and accepted a mistyped name](replacement-roles.md)

@@ -36,6 +36,7 @@ type AuditLog interface {
 	FlushWithoutSync()
 	FlushAndSync(awaitsSlowSyncs bool) (isSynced bool)
 	NeedsSync() bool
+	GetLostCount() uint64
 }
 
 // auditState is a part of controller. From feature version 5 the record of a transaction that succeeds
@@ -127,9 +128,10 @@ func (c *controller) syncAuditTrail(context.Context) {
 	if !c.hasCaughtUp() || !c.hasAuditTrail() {
 		return
 	}
-	c.audit.follower.SyncRecords(func() bool {
+	c.machine.AuditTrail.EvictRemoved(func(name string) bool { return name == c.config.Name || c.node.IsPeer(name) })
+	c.audit.follower.SyncRecords(func() (isSynced bool, lostCount uint64) {
 		c.config.AuditLog.FlushWithoutSync()
-		return c.config.AuditLog.FlushAndSync(true)
+		return c.config.AuditLog.FlushAndSync(true), c.config.AuditLog.GetLostCount()
 	})
 	if c.config.AuditLog.NeedsSync() { // The records of failures are in no log entry.
 		c.config.AuditLog.FlushAndSync(true)

@@ -68,6 +68,18 @@ func TestAuditRecordComesFromTheLogAfterAPowerCut(t *testing.T) {
 	}
 }
 
+func TestOthersWriteTheAuditRecordsOfARemovedController(t *testing.T) {
+	clustertest.RunInParallel(t)
+	f := startFixtureInMemory(t, cluster.Options{VoterCount: 1, NonVoterCount: 1})
+	remaining, removed := f.Controllers[0], f.Controllers[1]
+	f.restartWithAuditLog(remaining)
+	expected := f.applyAudited(removed, putNetwork("last", "10.0.0.0/24"))
+	removed.Kill()
+	require.NotContains(t, readAuditFiles(remaining), expected)
+	mustCall(f, f.client.Cluster().RemoveMember, &holdfastv1.RemoveMemberRequest{Name: removed.Name})
+	f.waitForAuditRecords(remaining, expected, `"controller":"controller-1"`)
+}
+
 // The controller has synced neither the entries nor their records, and returns through a checkpoint that follows them.
 func TestAuditRecordsOfAStalledDiskComeFromACheckpoint(t *testing.T) {
 	clustertest.RunInParallel(t)

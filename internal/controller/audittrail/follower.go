@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 )
 
-// maxUnsyncedBytes is half of the buffer of a logbuffer.Writer, which therefore drops no record while its sink is stalled.
+// maxUnsyncedBytes is half of the buffer of a logbuffer.Writer, which therefore drops no record while its sink is stalled, unless other lines fill it.
 const maxUnsyncedBytes = 4 << 20
 
 // Follower writes one controller's records to its audit log. It is safe for concurrent use.
@@ -31,6 +31,8 @@ type Follower struct {
 	// written is the last record that was passed to handler or skipped.
 	written       *Record
 	unsyncedBytes int
+	// lostCount is the last one that SyncRecords has seen.
+	lostCount uint64
 }
 
 // NewFollower returns a Follower that passes the records of controller to handler, which must not block.
@@ -62,14 +64,23 @@ func (f *Follower) WriteRecords() (last *Record, unsyncedBytes int) {
 	return f.written, f.unsyncedBytes
 }
 
-// SyncRecords writes the new records, and calls syncLog if any is not synced. That reports whether
-// everything that the handler has received is durable. Calls of SyncRecords must not overlap.
-func (f *Follower) SyncRecords(syncLog func() bool) {
+// SyncRecords writes the new records, and calls syncLog if any is not synced. That reports whether everything that the handler has
+// kept is durable, and how many lines it has lost so far. After a loss the records are written again. Calls of SyncRecords must not overlap.
+func (f *Follower) SyncRecords(syncLog func() (isSynced bool, lostCount uint64)) {
 	last, unsyncedBytes := f.WriteRecords()
-	if last.Index == f.syncedIndex.Load() || !syncLog() {
+	if last.Index == f.syncedIndex.Load() {
+		return
+	}
+	isSynced, lostCount := syncLog()
+	if !isSynced {
 		return
 	}
 	f.mutex.Lock()
+	if lostCount != f.lostCount {
+		f.lostCount, f.written, f.unsyncedBytes = lostCount, &Record{Index: f.syncedIndex.Load()}, 0
+		f.mutex.Unlock()
+		return
+	}
 	f.unsyncedBytes -= unsyncedBytes
 	f.mutex.Unlock()
 	f.syncedIndex.Store(last.Index)

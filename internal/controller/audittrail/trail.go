@@ -38,7 +38,7 @@ func (r *Record) GetSize() int {
 
 // Trail is safe for concurrent use. Its zero value is empty.
 type Trail struct {
-	// OnEviction, unless it is nil, receives each record that exceeds the limit of controller. It must not block or call the Trail.
+	// OnEviction, unless it is nil, receives each record that exceeds the limit of controller, or that EvictRemoved takes. It must not block or call the Trail.
 	OnEviction func(controller string, record *Record)
 
 	mutex sync.Mutex
@@ -62,6 +62,22 @@ func (t *Trail) Append(controller string, syncedIndex uint64, record *Record) {
 		records, byteCount = records[1:], byteCount-records[0].GetSize()
 	}
 	t.records[controller], t.byteCounts[controller] = append(records, record), byteCount
+}
+
+// EvictRemoved passes the records of each controller that is no member to OnEviction, and forgets them. That controller may never write them.
+func (t *Trail) EvictRemoved(isMember func(controller string) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for controller, records := range t.records {
+		if isMember(controller) {
+			continue
+		}
+		for _, record := range records {
+			t.OnEviction(controller, record)
+		}
+		delete(t.records, controller)
+		delete(t.byteCounts, controller)
+	}
 }
 
 // ListAfter returns the records of controller after index. The caller must not modify them.

@@ -55,7 +55,7 @@ func TestFollowerWritesEachRecordOnceAndLimitsTheUnsyncedOnes(t *testing.T) {
 		isSynced               bool
 		lineCount, syncedIndex int
 	}{{false, 2, 0}, {false, 2, 0}, {true, 2, 2}, {true, 3, 3}} {
-		follower.SyncRecords(func() bool { return step.isSynced })
+		follower.SyncRecords(func() (bool, uint64) { return step.isSynced, 0 })
 		require.Equal(t, step.lineCount, strings.Count(output.String(), "\n"))
 		require.EqualValues(t, step.syncedIndex, follower.GetSyncedIndex())
 	}
@@ -67,10 +67,26 @@ func TestPositionOfAnotherHistorySkipsNoRecord(t *testing.T) {
 		var trail Trail
 		var output bytes.Buffer
 		trail.Append("a", 0, record)
-		NewFollower(&trail, "a", slog.NewJSONHandler(&output, nil), path).SyncRecords(func() bool { return true })
+		NewFollower(&trail, "a", slog.NewJSONHandler(&output, nil), path).SyncRecords(func() (bool, uint64) { return true, 0 })
 		return strings.Count(output.String(), "\n")
 	}
 	require.Equal(t, 1, countWrittenRecords(&Record{Index: 9, Time: time.Unix(100, 0)}))
 	require.Equal(t, 0, countWrittenRecords(&Record{Index: 9, Time: time.Unix(100, 0)}))
 	require.Equal(t, 1, countWrittenRecords(&Record{Index: 5, Time: time.Unix(200, 0)}))
+}
+
+func TestFollowerWritesAgainWhatTheLogMayHaveLost(t *testing.T) {
+	var trail Trail
+	var output bytes.Buffer
+	follower := NewFollower(&trail, "a", slog.NewJSONHandler(&output, nil), filepath.Join(t.TempDir(), "position"))
+	trail.Append("a", 0, &Record{Index: 1, RequestID: "synced"})
+	follower.SyncRecords(func() (bool, uint64) { return true, 0 })
+	trail.Append("a", 0, &Record{Index: 2, RequestID: "dropped"})
+	follower.SyncRecords(func() (bool, uint64) { return true, 7 })
+	require.EqualValues(t, 1, follower.GetSyncedIndex())
+	output.Reset()
+	follower.SyncRecords(func() (bool, uint64) { return true, 7 })
+	require.EqualValues(t, 2, follower.GetSyncedIndex())
+	require.Contains(t, output.String(), "dropped")
+	require.Equal(t, 1, strings.Count(output.String(), "\n"))
 }

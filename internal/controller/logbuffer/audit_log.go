@@ -61,3 +61,6 @@ func (l *AuditLog) FlushAndSync(awaitsSlowSyncs bool) bool {
 func (l *AuditLog) NeedsSync() bool {
 	return l.fallbackFile.needsSync.Load() || (l.file != nil && l.file.needsSync.Load())
 }
+
+// GetLostCount returns the number of lines that the fallback has dropped. Any line that reaches no file is among them.
+func (l *AuditLog) GetLostCount() uint64 { return l.getFallback().GetDroppedCount() }
