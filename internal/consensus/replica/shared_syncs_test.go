@@ -77,7 +77,7 @@ func TestReadIncludesASharedCommitAcrossAChangeOfVoters(t *testing.T) {
 		leader, reader := s.findLeader(), s.nodes[3]
 		followers := slices.DeleteFunc(slices.Clone(s.nodes[:3]), func(n *simulatedNode) bool { return n == leader })
 		proposer, wiped := followers[0], followers[1]
-		require.NoError(t, s.proposeAndWait(proposer)) // The leader's announcement starts those of the followers.
+		require.NoError(t, s.proposeAndWait(proposer))          // The leader's announcement starts those of the followers.
 		leader.replica.nextConfirmationAt = s.now + time.Second // No periodic confirmation precedes that of the read.
 		s.runFor(20 * time.Millisecond)
 		leader.diskStalledUntil = s.now + 60*time.Millisecond
