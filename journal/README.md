@@ -150,6 +150,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [`force-quorum` split a cluster whose leader it could not reach](forced-quorum-beside-followers.md)
 - [`import` failed with many changes and a few joint ones](joint-changes-in-every-batch.md)
 - [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
+- [A change was charged for what other tenants had](costs-of-other-tenants.md)
 - [A read missed an acknowledged write while a voter rejoined](stale-read-across-a-rejoin.md)
 - [An answer that crossed a claim displaced the new holder](crossed-claims.md)
 - [An empty or half-loaded Neutron database deleted the intent](neutron-incomplete-database.md)
@@ -159,6 +160,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [`member replace` refused non-voters and accepted a mistyped name](replacement-roles.md)
 - [A replay rejected a large transaction that a speculation had accepted](speculation-read-sets.md)
 - [An upgrade dropped transactions that release 4 had acknowledged](disputed-entries.md)
+- [One small request stopped all writes for tens of seconds](uncharged-scans.md)
 - [Replicas could differ in silence](silent-replica-differences.md)
 - [`restore` made a revoked identity a voter](restore-with-revoked-member.md)
 - [A guest drove the BFD session of its interface mark](guest-drives-interface-mark.md)

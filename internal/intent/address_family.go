@@ -3,6 +3,7 @@ package intent
 import (
 	"net/netip"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -31,13 +32,8 @@ func (l *IPv6List[T]) isEqual(other *IPv6List[T]) bool {
 
 // getIPv4Position returns the index in the API's list of the IPv4 element at index.
 func (l *IPv6List[T]) getIPv4Position(index int) int {
-	for _, position := range l.positions {
-		if int(position) > index {
-			break
-		}
-		index++
-	}
-	return index
+	// The IPv6 element at count follows positions[count]-count IPv4 elements.
+	return index + sort.Search(len(l.positions), func(count int) bool { return int(l.positions[count])-count > index })
 }
 
 func (l *IPv6List[T]) visitFields(v fieldVisitor, visitItem func(*T)) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"net/netip"
 
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 )
@@ -92,15 +91,21 @@ type enforcement struct {
 	isGuarding bool
 	// guardsClaims extends them to link-local addresses and gateways, as FeatureVersion6 does.
 	guardsClaims bool
-	// addressRoles caches listAddressRoles by network.
-	addressRoles map[uint32]map[netip.Prefix]string
-	accounting   accounting
-	// hasMeasuredViews says that measureViewChanges has started.
+	endStateCaches
+	accounting accounting
+	// hasMeasuredViews says that newViewMeter has run.
 	hasMeasuredViews bool
 }
 
 func (t *transaction) enforce() {
 	t.isEnforcing, t.workLimit = true, t.settings.getLimit("", budgetWork)
+	if t.GetFeatureVersion() >= FeatureVersion6 && t.isSingleDelete() {
+		t.workLimit = maxQuota // The quotas bound the resources that it rewrites.
+	}
+}
+
+func (t *transaction) isSingleDelete() bool {
+	return len(t.operations) == 1 && t.operations[0].New == nil
 }
 
 func (t *transaction) markViolation(err *Error) *Error {
@@ -114,6 +119,14 @@ func (t *transaction) chargeWork(work int) *Error {
 		return t.markViolation(newBudgetError(budgetWork, t.work, t.workLimit))
 	}
 	return nil
+}
+
+// countRepeatedWork returns work, the charge for reads that are cached or that the read meter counts, or 0 from FeatureVersion6.
+func (t *transaction) countRepeatedWork(work int) int {
+	if t.GetFeatureVersion() >= FeatureVersion6 {
+		return 0
+	}
+	return work
 }
 
 // accountChanges checks the effect of t.changes on tenants and views, and stores the usage.
@@ -201,8 +214,7 @@ func (t *transaction) checkHypervisorEntries() *Error {
 // and those that it removes. One operation that only removes is always
 // admitted, so that whatever was created can be deleted; quotas bound its cost.
 func (t *transaction) checkViewChanges() *Error {
-	isSingle := len(t.operations) == 1
-	if isSingle && t.operations[0].New == nil {
+	if t.isSingleDelete() {
 		return nil
 	}
 	hypervisorCount := t.CountResources(KindHypervisor)
@@ -214,8 +226,12 @@ func (t *transaction) checkViewChanges() *Error {
 	if tunnelChanges+t.boundViewChanges() <= limit {
 		return nil
 	}
-	added, removed, err := t.measureViewChanges()
-	if err != nil || isSingle && added == 0 {
+	meter := t.newViewMeter()
+	if t.GetFeatureVersion() >= FeatureVersion6 && meter.err == nil && tunnelChanges+meter.estimateViewChanges() <= limit {
+		return nil
+	}
+	added, removed, err := meter.measureViewChanges()
+	if err != nil || len(t.operations) == 1 && added == 0 {
 		return err
 	}
 	if changes := tunnelChanges + max(added, removed); changes > limit {
@@ -246,20 +262,37 @@ func (t *transaction) boundViewChanges() (bound int) {
 	if t.affectsOtherTenants() {
 		return math.MaxInt / 2
 	}
-	hypervisorCount := t.CountResources(KindHypervisor) + len(t.byKind[KindHypervisor]) // These may have been deleted.
+	hypervisorCount := t.countViews()
 	for i := range t.tenantChanges {
 		change := &t.tenantChanges[i]
-		usage := change.getMaxUsage()
-		viewCount := min(usage.Ports+usage.Migrations+usage.GatewayCandidates, hypervisorCount)
-		enteredViewCount := min(change.movedPorts, viewCount)
-		if change.changesDependencies {
-			enteredViewCount = viewCount
-		}
-		const maxPartitionsPerResource = 3
-		size := usage.Entries + migrationEntryCount*usage.Migrations + partitionCost*maxPartitionsPerResource*(usage.Resources-usage.Ports)
-		bound += viewCount*change.changedEntries + enteredViewCount*size
+		bound += change.countViews(hypervisorCount)*change.changedEntries + change.countEnteredViews(hypervisorCount)*change.getMaxUsage().boundViewSize()
 	}
 	return bound + hypervisorCount*t.countFloatingOwnerChanges()
+}
+
+// countViews includes the hypervisors that the transaction may have deleted.
+func (t *transaction) countViews() int {
+	return t.CountResources(KindHypervisor) + len(t.byKind[KindHypervisor])
+}
+
+// countViews bounds the views with a port or a gateway of the tenant.
+func (c *tenantChange) countViews(hypervisorCount int) int {
+	usage := c.getMaxUsage()
+	return min(usage.Ports+usage.Migrations+usage.GatewayCandidates, hypervisorCount)
+}
+
+// countEnteredViews bounds those of them that a partition enters or leaves.
+func (c *tenantChange) countEnteredViews(hypervisorCount int) int {
+	if c.changesDependencies {
+		return c.countViews(hypervisorCount)
+	}
+	return min(c.movedPorts, c.countViews(hypervisorCount))
+}
+
+// boundViewSize returns what all partitions of a tenant count for when they enter a view.
+func (u Usage) boundViewSize() int {
+	const maxPartitionsPerResource = 3
+	return u.Entries + migrationEntryCount*u.Migrations + partitionCost*maxPartitionsPerResource*(u.Resources-u.Ports)
 }
 
 // ErrPreflightTooLarge means that a preflight check was abandoned, and says nothing about the request.

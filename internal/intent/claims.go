@@ -76,11 +76,11 @@ func (t *transaction) selectLinkLocalAlias(port *Port, oldForm Resource) bool {
 
 // scanClaimants iterates over the assigned addresses of network in prefix, each with the resource that has it.
 // With derived, these include the link-local addresses that follow from a port's MAC.
-func (s *Snapshot) scanClaimants(network uint32, prefix netip.Prefix, derived bool) iter.Seq2[netip.Addr, resourceName] {
+func (t *transaction) scanClaimants(network uint32, prefix netip.Prefix, derived bool) iter.Seq2[netip.Addr, resourceName] {
 	return func(yield func(netip.Addr, resourceName) bool) {
 		if !derived || !isWithinLinkLocalSubnet(prefix) {
-			for address := range s.scanAddressesFrom(network, prefix.Addr()) {
-				if kind, id := s.GetAddressOwner(network, address); !prefix.Contains(address) || !yield(address, resourceName{kind, id}) {
+			for address := range t.scanAddressesFrom(network, prefix.Addr()) {
+				if kind, id := t.GetAddressOwner(network, address); !prefix.Contains(address) || !yield(address, resourceName{kind, id}) {
 					return
 				}
 			}
@@ -92,13 +92,13 @@ func (s *Snapshot) scanClaimants(network uint32, prefix netip.Prefix, derived bo
 		if (first^last)&universalBit != 0 {
 			first, last = first&^universalBit, last|universalBit
 		}
-		for key, value := range s.tables[tableMACs].Ascend(newMACKey(network, first)) {
+		for key, value := range t.tables[tableMACs].Ascend(newMACKey(network, first)) {
 			if string(key) > string(newMACKey(network, last)) {
 				return
 			}
 			// A port whose guest has another link-local address claims none here, but the caller charges for it too.
 			name, address := decodeMACOwner(value), netip.Addr{}
-			if port, isPort := s.FindResource(name.kind, name.id).(*Port); isPort && port.IPv6 != nil && prefix.Contains(port.GetLinkLocal().Addr()) {
+			if port, isPort := t.findSharedResource(name.kind, name.id).(*Port); isPort && port.IPv6 != nil && prefix.Contains(port.GetLinkLocal().Addr()) {
 				address = port.GetLinkLocal().Addr()
 			} else {
 				name = resourceName{}

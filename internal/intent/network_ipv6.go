@@ -186,8 +186,9 @@ func (n *Network) GetIPv6LinkMTU() (mtu uint16) {
 	if n.MTU != 0 {
 		return n.MTU
 	}
+	linkMTU := n.GetLinkMTU()
 	for _, cidr := range n.GetIPv6().CIDRs.Items {
-		offered := cmp.Or(n.GetAdvertisedMTU(n.IPv6.FindSubnet(cidr)), n.GetLinkMTU())
+		offered := cmp.Or(n.GetAdvertisedMTU(n.IPv6.FindSubnet(cidr)), linkMTU)
 		if offered == 0 {
 			return 0
 		}
@@ -258,8 +259,4 @@ func (n *Network) listDNSServers() (uses []addressUse) {
 		addServers(getSubnetDHCPPath(int(n.IPv6.Subnets.positions[index])), convertItems(subnet.DNSServers, entry.IPv6.Addr))
 	}
 	return uses
-}
-
-func containsAddress(uses []addressUse, address netip.Addr) bool {
-	return slices.ContainsFunc(uses, func(use addressUse) bool { return use.address == address })
 }

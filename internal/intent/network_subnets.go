@@ -144,8 +144,12 @@ func (n *Network) GetLinkMTU() (mtu uint16) {
 	if len(n.Subnets) == 0 {
 		return n.GetOfferedMTU(n.DHCP)
 	}
-	for _, cidr := range n.CIDRs {
-		dhcp := n.FindDHCP(cidr.IP)
+	// Each subnet has another of the CIDRs, and the remaining ones have the network's options.
+	for index := range min(len(n.Subnets)+1, len(n.CIDRs)) {
+		dhcp := n.DHCP
+		if index < len(n.Subnets) {
+			dhcp = n.Subnets[index].DHCP
+		}
 		if dhcp == nil || n.GetOfferedMTU(dhcp) == 0 {
 			return 0
 		}

@@ -22,11 +22,17 @@ func (t *transaction) findFreeNumber(table tableID, scope, number uint32) uint32
 	if _, isUsed := t.tables[table].Get(newPairKey(scope, number)); !isUsed {
 		return number
 	}
+	if bitmap := t.slotBitmaps[scope]; bitmap != nil && table == tableSlots {
+		return bitmap.findFree(number)
+	}
+	first := number
 	for key := range t.tables[table].Ascend(newPairKey(scope, number)) {
 		if string(key) != string(newPairKey(scope, number)) {
 			break
 		}
-		number++
+		if number++; number-first == maxScannedSlots && table == tableSlots {
+			return t.buildSlotBitmap(scope).findFree(number)
+		}
 	}
 	return number
 }

@@ -54,7 +54,7 @@ func (t *transaction) findStatedMACOwner(network uint32, mac entry.MAC, includes
 		return string(id)
 	}
 	// An alias is not checked against the stated MACs of other foreign ports, so it must not conflict with them in this order either.
-	if kind, id := t.GetMACOwner(network, mac); includesAll && kind == KindPort && t.FindResource(KindPort, id).(*Port).InterfaceMAC == 0 {
+	if kind, id := t.GetMACOwner(network, mac); includesAll && kind == KindPort && t.findSharedResource(KindPort, id).(*Port).InterfaceMAC == 0 {
 		return id
 	}
 	return ""

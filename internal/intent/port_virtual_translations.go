@@ -33,14 +33,17 @@ func (p *Port) listReservedTranslations() []Translation {
 }
 
 // computeTranslations returns the Translations that port must have, given the stored forms of the others.
-func (s *Snapshot) computeTranslations(port *Port) []Translation {
+func (t *transaction) computeTranslations(port *Port) []Translation {
 	translations := port.ListOwnTranslations()
 	for _, prefix := range port.ListVirtualPrefixes() {
 		if prefix.Length != 32 {
 			continue
 		}
-		reserver, _ := s.FindResource(s.GetIPOwner(port.Network, prefix.IP)).(*Port)
-		for _, translation := range reserver.listReservedTranslations() {
+		reserver, isPort := t.findSharedResource(t.GetIPOwner(port.Network, prefix.IP)).(*Port)
+		if !isPort || reserver.Hypervisor != 0 {
+			continue
+		}
+		for _, translation := range reserver.Translations {
 			if translation.PortIP == prefix.IP && !slices.Contains(translations, translation) {
 				translations = append(translations, translation)
 			}
@@ -101,6 +104,9 @@ func (t *transaction) refreshHolder(port *Port, changedIPs map[entry.IP]bool) *E
 	}
 	t.lastIndexes[name], t.changes = ^len(t.changes), append(t.changes, Change{Old: new(*port), New: port})
 	t.storeTranslations(port, t.computeTranslations(port))
+	if t.GetFeatureVersion() >= FeatureVersion6 {
+		return t.chargeWork(port.countEntries()) // No index is written, and the quota of entries thus keeps a tenant's holders within the budget.
+	}
 	return t.chargeWork(2 * countWork(port))
 }
 
@@ -119,7 +125,7 @@ func (s *Snapshot) convertVirtualIPHolders(oldForms map[string]*Port) {
 		ids = append(ids, getIDFromKey(key, nil))
 	}
 	for _, port := range listReferrers[*Port](s, KindPort, slices.Values(ids)) {
-		if translations := s.computeTranslations(port); len(translations) > len(port.Translations) {
+		if translations := t.computeTranslations(port); len(translations) > len(port.Translations) {
 			oldForms[port.ID] = cmp.Or(oldForms[port.ID], new(*port))
 			t.storeTranslations(port, translations)
 		}

@@ -66,7 +66,7 @@ func (r *reference) getNumber() uint32 {
 type Resolver struct {
 	// tables is indexed by kind.
 	tables [kindLimit]*pagetree.Tree
-	// cache has the first reference to each target of a transaction with several operations.
+	// cache has the first reference to each target of a router, or of a transaction with several operations.
 	cache map[resourceName]*reference
 
 	batch      pagetree.Batch
@@ -103,7 +103,7 @@ func (r *Resolver) begin(getTable func(target *descriptor) *pagetree.Tree) {
 
 func (r *Resolver) addOperations(operations []operation) {
 	for i := range operations {
-		r.addOperation(&operations[i], len(operations) > 1)
+		r.addOperation(&operations[i], len(operations) > 1 || operations[i].kind == KindRouter)
 	}
 }
 

@@ -115,6 +115,17 @@ func (t *transaction) checkRoutedCIDRs(router *Router) *Error {
 	return nil
 }
 
+// checkRoutedCIDRsOnce is checkRoutedCIDRs for each of the router's networks. It repeats that only to find where the budget ends.
+func (t *transaction) checkRoutedCIDRsOnce(router *Router) *Error {
+	if work, isChecked := t.routedCIDRWork[router.Number]; isChecked && t.work+t.countRepeatedWork(work) <= t.workLimit {
+		return t.chargeWork(t.countRepeatedWork(work))
+	}
+	previousWork := t.work
+	err := t.checkRoutedCIDRs(router)
+	putInMap(&t.routedCIDRWork, router.Number, t.work-previousWork)
+	return err
+}
+
 // checkNetworkRoutedCIDRs checks the routers that the put of network has refreshed. old may be nil.
 func (t *transaction) checkNetworkRoutedCIDRs(network, old *Network, source *holdfastv1.Network) *Error {
 	var changedField, value string
@@ -130,11 +141,12 @@ func (t *transaction) checkNetworkRoutedCIDRs(network, old *Network, source *hol
 	default:
 		return nil
 	}
-	for _, router := range listReferrers[*Router](t.Snapshot, KindRouter, t.ScanReferrers(KindNetwork, network.Number, KindRouter)) {
+	for id := range t.ScanReferrers(KindNetwork, network.Number, KindRouter) {
+		router := t.findSharedResource(KindRouter, id).(*Router)
 		if router.Gateway != nil && router.Gateway.IsSuspended {
 			continue
 		}
-		if err := t.checkRoutedCIDRs(router); err != nil {
+		if err := t.checkRoutedCIDRsOnce(router); err != nil {
 			return attributeToTarget(err, changedField, value, resourceName{KindRouter, router.ID})
 		}
 	}

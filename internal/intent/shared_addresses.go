@@ -46,14 +46,14 @@ func (t *transaction) importsConflict(name resourceName) bool {
 func (t *transaction) isUntrustedClaimant(network uint32, name resourceName) bool {
 	switch {
 	case name.kind == KindPort:
-		return t.isUntrustedPort(t.FindResource(name.kind, name.id)) && !t.importsConflict(name)
+		return t.isUntrustedPort(t.findSharedResource(name.kind, name.id)) && !t.importsConflict(name)
 	case name.kind != KindRouter || !t.guardsClaims || t.importsConflict(name):
 		return false
 	}
 	if _, isGateway := t.tables[tableNetworkGateways].Get(newNameKey(network, name.id)); !isGateway {
 		return false
 	}
-	router := t.FindResource(name.kind, name.id).(*Router)
+	router := t.findSharedResource(name.kind, name.id).(*Router)
 	return !router.Gateway.IsSuspended && !t.isTrusted(t.FindNetwork(network), router.Tenant)
 }
 
@@ -67,76 +67,10 @@ func (t *transaction) describeForeignUse(network uint32, ip netip.Addr) string {
 	return ""
 }
 
-// findRouter returns nil if network has none.
+// findRouter returns nil if network has none. The caller must not modify the result.
 func (t *transaction) findRouter(network uint32) *Router {
-	router, _ := t.FindResource(KindRouter, t.GetRouterIDByNetwork(network)).(*Router)
+	router, _ := t.findSharedResource(KindRouter, t.GetRouterIDByNetwork(network)).(*Router)
 	return router
-}
-
-// listAddressRoles returns what the tenant of network uses prefixes for.
-func (t *transaction) listAddressRoles(network *Network) (map[netip.Prefix]string, *Error) {
-	if roles, found := t.addressRoles[network.Number]; found {
-		return roles, nil
-	}
-	roles, domain, work := map[netip.Prefix]string{}, []*Network{network}, 0
-	if router := t.findRouter(network.Number); router != nil {
-		role := fmt.Sprintf("a next hop of router %q", router.ID)
-		for _, route := range router.listRouteTargets() {
-			roles[newHostPrefix(route.nextHop)] = role
-		}
-		for _, attachment := range router.Interfaces {
-			domain = append(domain, t.FindNetwork(attachment.Network))
-		}
-		work += len(router.StaticRoutes) + len(router.GetIPv6().StaticRoutes.Items) + len(router.Interfaces)
-	}
-	for _, member := range domain {
-		for _, server := range member.listDNSServers() {
-			roles[newHostPrefix(server.address)] = fmt.Sprintf("a DNS server of network %q", member.ID)
-		}
-	}
-	if t.guardsClaims {
-		roles[newHostPrefix(entry.AgentMAC.ComputeLinkLocal().Addr())] = fmt.Sprintf("the agents' address in network %q", network.ID)
-		for _, subnet := range network.GetIPv6().Subnets.Items {
-			roles[newHostPrefix(subnet.Gateway.Addr())] = fmt.Sprintf("the dhcp.gateway of network %q", network.ID)
-		}
-	}
-	for _, port := range t.ListExtendedPorts(network.Number) {
-		role := fmt.Sprintf("in an address pair of port %q", port.ID)
-		pairs := port.listPairPrefixes()
-		for _, pair := range pairs {
-			if t.reservesPair(network, pair) {
-				roles[pair] = role
-			}
-		}
-		work += 1 + len(pairs)
-	}
-	if t.addressRoles == nil {
-		t.addressRoles = map[uint32]map[netip.Prefix]string{}
-	}
-	t.addressRoles[network.Number] = roles
-	return roles, t.chargeWork(work)
-}
-
-// isNarrowerThanCIDR reports whether prefix names particular addresses of n. A pair for a whole CIDR leaves none to other ports, and so reserves none.
-func (n *Network) isNarrowerThanCIDR(prefix netip.Prefix) bool {
-	cidr := n.findPrefix(prefix.Addr())
-	return cidr.IsValid() && (prefix.Bits() > cidr.Bits() || prefix.IsSingleIP())
-}
-
-// reservesPair is isNarrowerThanCIDR, for which with guardsClaims every network has fe80::/64 too.
-func (t *transaction) reservesPair(network *Network, pair netip.Prefix) bool {
-	return network.isNarrowerThanCIDR(pair) || t.guardsClaims && isWithinLinkLocalSubnet(pair)
-}
-
-// findAddressRole returns what the tenant of network uses address for, or "".
-func (t *transaction) findAddressRole(network *Network, address netip.Addr) (string, *Error) {
-	roles, err := t.listAddressRoles(network)
-	for length := address.BitLen(); length > 0 && err == nil; length-- {
-		if role, found := roles[netip.PrefixFrom(address, length).Masked()]; found {
-			return role, nil
-		}
-	}
-	return "", err
 }
 
 // checkSharedAddresses checks the put of a port.
@@ -247,28 +181,40 @@ func (t *transaction) checkGatewayClaims(router *Router, oldForm Resource) *Erro
 }
 
 func (t *transaction) checkPairPrefix(path field, network uint32, prefix netip.Prefix) *Error {
+	isCached := t.GetFeatureVersion() >= FeatureVersion6
+	for length := prefix.Bits(); isCached && length >= 0; length-- {
+		if t.checkedPairs[checkedPair{network, netip.PrefixFrom(prefix.Addr(), length).Masked(), isWithinLinkLocalSubnet(prefix)}] {
+			return nil
+		}
+	}
 	for ip, claimant := range t.scanClaimants(network, prefix, t.guardsClaims) {
 		if t.isUntrustedClaimant(network, claimant) {
 			return newConflict(path.String(), prefix, "contains %s, which %s", ip, describeUse(claimant))
 		}
-		if err := t.chargeWork(resourceWork); err != nil {
+		if err := t.chargeWork(t.countRepeatedWork(resourceWork)); err != nil {
 			return err
 		}
+	}
+	if isCached {
+		putInMap(&t.checkedPairs, checkedPair{network, prefix, isWithinLinkLocalSubnet(prefix)}, true)
 	}
 	return nil
 }
 
 // checkDNSServers checks the put of network. old may be nil.
 func (t *transaction) checkDNSServers(network, old *Network) *Error {
-	oldServers := old.listDNSServers()
+	isOldServer := map[netip.Addr]bool{}
+	for _, server := range old.listDNSServers() {
+		isOldServer[server.address] = true
+	}
 	for _, server := range network.listDNSServers() {
-		if !t.isGuarding || containsAddress(oldServers, server.address) {
+		if !t.isGuarding || isOldServer[server.address] {
 			continue
 		}
 		serverNetwork := network.Number
 		if router := t.findRouter(network.Number); router != nil {
 			serverNetwork = router.findConnectedNetwork(server.address)
-			if err := t.chargeWork(len(router.ConnectedRoutes) + len(router.GetIPv6().ConnectedRoutes)); err != nil {
+			if err := t.chargeWork(t.countRepeatedWork(len(router.ConnectedRoutes) + len(router.GetIPv6().ConnectedRoutes))); err != nil {
 				return err
 			}
 		}
@@ -356,8 +302,13 @@ func (t *transaction) checkRouterTargets(router *Router, current *operation) *Er
 			return t.markViolation(newConflict(newElementField("routes", index, "next_hop").String(), route.nextHop, "%s", use))
 		}
 	}
+	isChecked := map[uint32]bool{}
 	for index := range router.Interfaces {
 		network := current.references[index].target.(*Network)
+		if isChecked[network.Number] {
+			continue
+		}
+		isChecked[network.Number] = true
 		for _, server := range network.listDNSServers() {
 			connected, isIPv6 := router.findConnectedNetwork(server.address), server.address.Is6()
 			if connected == 0 || connected == network.Number || hadNetwork[networkFamily{network.Number, isIPv6}] && hadNetwork[networkFamily{connected, isIPv6}] {

@@ -37,8 +37,8 @@ func (s *Snapshot) isTrusted(network *Network, tenant uint32) bool {
 }
 
 // isUntrustedPort reports whether resource is a port whose network does not trust its tenant.
-func (s *Snapshot) isUntrustedPort(resource Resource) bool {
-	return getHostTenant(resource) != 0 && !s.isTrusted(s.FindNetwork(resource.(*Port).Network), resource.GetMetadata().Tenant)
+func (t *transaction) isUntrustedPort(resource Resource) bool {
+	return getHostTenant(resource) != 0 && !t.isTrusted(t.FindNetwork(resource.(*Port).Network), resource.GetMetadata().Tenant)
 }
 
 // withdrawsTrust reports whether a tenant that old lists is not listed in n.

@@ -42,6 +42,8 @@ type transaction struct {
 	tenantChanges []tenantChange
 	tenantIndexes map[uint32]int
 	enforcement
+	tableCaches
+	readMeter pagetree.Meter
 
 	undoLog     encoder
 	undoOffsets []int
@@ -67,6 +69,7 @@ func (t *transaction) begin(state *Snapshot, prepared *Prepared) *Error {
 	t.Snapshot, t.prepared, t.operations = state, prepared, prepared.operations
 	t.releasedTenants, t.changes, t.undoOffsets = t.releasedTenants[:0], truncate(t.changes), t.undoOffsets[:0]
 	t.undoLog.reset()
+	t.tableCaches, t.readMeter = tableCaches{}, pagetree.Meter{}
 	t.enforcement = enforcement{isGuarding: state.GetFeatureVersion() >= FeatureVersion4, guardsClaims: state.GetFeatureVersion() >= FeatureVersion6}
 	if state.GetFeatureVersion() >= FeatureVersion2 {
 		t.enforce()
@@ -74,8 +77,7 @@ func (t *transaction) begin(state *Snapshot, prepared *Prepared) *Error {
 	return prepared.parser.err
 }
 
-// execute applies the parsed operations. After an error the tables are inconsistent until rollBack.
-func (t *transaction) execute() *Error {
+func (t *transaction) runAllSteps() *Error {
 	if err := t.checkRequiredFeature(); err != nil {
 		return err
 	}
@@ -322,6 +324,7 @@ func (t *transaction) storeResource(resource Resource) {
 func (t *transaction) putKey(table tableID, key, value []byte) (previous []byte, found bool) {
 	previous, found = t.tables[table].Put(key, value)
 	t.logUndo(table, key, previous, found)
+	t.updateCaches(table, key, true)
 	return previous, found
 }
 
@@ -333,6 +336,7 @@ func (t *transaction) putName(table tableID, key []byte, name string) (previous 
 func (t *transaction) deleteKey(table tableID, key []byte) {
 	if previous, found := t.tables[table].Delete(key); found {
 		t.logUndo(table, key, previous, true)
+		t.updateCaches(table, key, false)
 	}
 }
 

@@ -99,11 +99,10 @@ type portScanKey struct {
 	number uint32
 }
 
-// measureViewChanges returns the entries that t.changes adds to views or
-// modifies in them, and those that it removes, except the entries of local ports and gateways, and the services that those and floating IPs need.
-func (t *transaction) measureViewChanges() (added, removed int, err *Error) {
+// newViewMeter finds the partitions that t.changes affects.
+func (t *transaction) newViewMeter() *viewMeter {
 	t.hasMeasuredViews = true
-	m := viewMeter{
+	m := &viewMeter{
 		transaction: t, hypervisorIndexes: map[uint32]int{}, changed: make(map[resourceName]Change, len(t.changes)),
 		entryChanges: map[entry.PartitionID]*[2]int{}, moved: map[partitionSide]bool{}, oldRoutersByNumber: map[uint32]*Router{},
 		oldRouters: map[uint32]*Router{}, oldRuleGroups: map[entry.PartitionID][]uint32{},
@@ -115,6 +114,12 @@ func (t *transaction) measureViewChanges() (added, removed int, err *Error) {
 	for _, change := range t.changes {
 		m.addChange(change)
 	}
+	return m
+}
+
+// measureViewChanges returns the entries that the changes add to views or
+// modify in them, and those that they remove, except the entries of local ports and gateways, and the services that those and floating IPs need.
+func (m *viewMeter) measureViewChanges() (added, removed int, err *Error) {
 	for _, partition := range m.affected {
 		if m.err != nil {
 			break

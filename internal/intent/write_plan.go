@@ -88,7 +88,7 @@ func (p *writePlan) scanWrittenKeys(yield func(tableID, []byte) bool) {
 // canBePlanned reports whether installPlan can repeat all that depends on the slots and on the version. It cannot
 // for the ports of a changed hypervisor, for a migrating port and for a gateway, nor repeat renewSlots.
 func (t *transaction) canBePlanned() bool {
-	return len(t.byKind[KindHypervisor]) == 0 && !slices.ContainsFunc(t.changes, func(change Change) bool {
+	return t.isFarFromReadLimit() && len(t.byKind[KindHypervisor]) == 0 && !slices.ContainsFunc(t.changes, func(change Change) bool {
 		return change.hasMigration() || change.hasGateway() || t.GetFeatureVersion() >= FeatureVersion4 && change.mayRenewSlot()
 	})
 }

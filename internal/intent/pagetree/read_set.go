@@ -55,8 +55,11 @@ func findPrefixLimit(prefix []byte) string {
 	return keyLimit
 }
 
-// addRange adds the keys from first to last, or without an end if last is nil.
+// addRange adds the keys from first to last, or without an end if last is nil. r may be nil.
 func (r *ReadSet) addRange(first, last []byte) {
+	if r == nil {
+		return
+	}
 	added := keyRange{string(first), keyLimit}
 	if last != nil {
 		added.limit = string(last) + "\x00"

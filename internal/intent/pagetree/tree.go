@@ -32,8 +32,9 @@ type Tree struct {
 	// writeCount counts the calls of Put and Delete. journal is nil until TakeWrites.
 	writeCount uint64
 	journal    *journal
-	// reads is nil until RecordReads.
+	// reads is nil until RecordReads, and meter until SetMeter.
 	reads *ReadSet
+	meter *Meter
 }
 
 var lastOwner atomic.Uint64
@@ -66,7 +67,13 @@ func (t *Tree) IsUnchangedSince(frozen *Tree) bool { return t.root == frozen.roo
 
 // Get returns the value of key, which is valid until t is modified.
 func (t *Tree) Get(key []byte) (value []byte, found bool) {
+	value, found = t.get(key)
 	t.reads.addKey(key)
+	t.meter.countItem(key, value)
+	return value, found
+}
+
+func (t *Tree) get(key []byte) (value []byte, found bool) {
 	if leaf, index, found := t.hints.findHinted(key); leaf != nil {
 		if !found {
 			return nil, false
@@ -239,12 +246,14 @@ func (t *Tree) acquireNode(pointer **node) *node {
 // t must not be modified meanwhile.
 func (t *Tree) Ascend(start []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		if t.reads == nil {
+		if t.reads == nil && t.meter == nil {
 			t.ascend(start, yield)
 			return
 		}
+		t.meter.countItem(start, nil)
 		var finalKey []byte
 		t.ascend(start, func(key, value []byte) bool {
+			t.meter.countItem(key, value)
 			proceeds := yield(key, value)
 			if !proceeds {
 				finalKey = key
@@ -259,7 +268,14 @@ func (t *Tree) Ascend(start []byte) iter.Seq2[[]byte, []byte] {
 func (t *Tree) AscendPrefix(prefix []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		t.reads.addPrefix(prefix)
-		t.ascend(prefix, func(key, value []byte) bool { return bytes.HasPrefix(key, prefix) && yield(key, value) })
+		t.meter.countItem(prefix, nil)
+		t.ascend(prefix, func(key, value []byte) bool {
+			if !bytes.HasPrefix(key, prefix) {
+				return false
+			}
+			t.meter.countItem(key, value)
+			return yield(key, value)
+		})
 	}
 }
 
