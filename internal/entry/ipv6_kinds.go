@@ -116,16 +116,27 @@ type IPv6Member struct {
 	Tenant       uint32
 	GroupIndex   uint16
 	IsInProvider bool
+	// IsScoped and Network are set from feature version 6.
+	IsScoped bool
+	Network  uint32
 }
 
 // Encode returns the entry.
 func (m IPv6Member) Encode() Entry {
-	return newWideEntry(KindIPv6Member, getKeyTenant(m.Tenant, m.GroupIndex)<<1|encodeBool(m.IsInProvider), m.IP, uint64(m.GroupIndex)<<32|uint64(m.Tenant), IPv6{})
+	scope := getKeyTenant(m.Tenant, m.GroupIndex)
+	if m.IsScoped {
+		scope = uint64(m.Network)
+	}
+	return newWideEntry(KindIPv6Member, encodeBool(m.IsScoped)<<33|scope<<1|encodeBool(m.IsInProvider), m.IP, uint64(m.GroupIndex)<<32|uint64(m.Tenant), IPv6{})
 }
 
 // IPv6Member decodes an entry of KindIPv6Member.
 func (e Entry) IPv6Member() IPv6Member {
-	return IPv6Member{e.wide.Value().key, uint32(e.Value), uint16(e.Value >> 32), e.Key&1 == 1}
+	member := IPv6Member{e.wide.Value().key, uint32(e.Value), uint16(e.Value >> 32), e.Key&1 == 1, e.Key>>33&1 == 1, 0}
+	if member.IsScoped {
+		member.Network = uint32(e.Key >> 1)
+	}
+	return member
 }
 
 // IPv6Port, in PartitionLocalPorts, lets a local port send and receive IPv6.
@@ -195,17 +206,19 @@ type IPv6Candidate struct {
 	MAC    MAC
 	Index  uint8
 	Prefix IPv6Prefix
+	// IsInProvider is set, from feature version 6, in a provider network.
+	IsInProvider bool
 }
 
 // Encode returns the entry.
 func (c IPv6Candidate) Encode() Entry {
-	return newWideEntry(KindIPv6Candidate, uint64(c.Index), IPv6{Low: uint64(c.MAC)}, uint64(c.Prefix.Length), c.Prefix.IP)
+	return newWideEntry(KindIPv6Candidate, uint64(c.Index), IPv6{Low: uint64(c.MAC)}, encodeBool(c.IsInProvider)<<8|uint64(c.Prefix.Length), c.Prefix.IP)
 }
 
 // IPv6Candidate decodes an entry of KindIPv6Candidate.
 func (e Entry) IPv6Candidate() IPv6Candidate {
 	wide := e.wide.Value()
-	return IPv6Candidate{MAC(wide.key.Low), uint8(e.Key), IPv6Prefix{wide.value, uint8(e.Value)}}
+	return IPv6Candidate{MAC(wide.key.Low), uint8(e.Key), IPv6Prefix{wide.value, uint8(e.Value)}, e.Value>>8 == 1}
 }
 
 // IPv6Link describes a network that has an IPv6 CIDR. It is in PartitionNetwork, or with IsProvider in PartitionServices.

@@ -38,6 +38,10 @@ const (
 	OptionCacheKeys PipelineOptions = 1 << 58
 	// OptionNetworkTenantsNamed takes the tenant of a remote address from a HostTenant or a DomainTenant.
 	OptionNetworkTenantsNamed PipelineOptions = 1 << 40
+	// OptionIPv6PeersChecked keeps an outside IPv6 address from passing for a member of a remote group. It requires OptionIPv6.
+	OptionIPv6PeersChecked PipelineOptions = 1 << 33
+	// OptionUnparsedDropped drops the ARP and neighbor messages that Open vSwitch cannot parse. It requires OptionIPv6.
+	OptionUnparsedDropped PipelineOptions = 1 << 34
 )
 
 // Version5Options are those of every view at feature version 5. They must not change.
@@ -53,7 +57,7 @@ const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOver
 	OptionPeerOwnersCarried
 
 // Version6Options are those of every view at feature version 6. They must not change once that is released.
-const Version6Options = Version5Options
+const Version6Options = Version5Options | OptionIPv6PeersChecked | OptionUnparsedDropped
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

@@ -134,15 +134,17 @@ func (PushMPLS) appendWire(buffer []byte) []byte {
 	return wire.AppendUint16(codePushMPLS.appendHeader(buffer), EthTypeMPLS)
 }
 
-// PopMPLS removes the label from an ARP packet. Open vSwitch recirculates the packet before its next lookup.
-type PopMPLS struct{}
+// PopMPLS removes the label from a packet of EthType. Open vSwitch recirculates the packet before its next lookup.
+type PopMPLS struct{ EthType uint16 }
 
-var codePopMPLS = declareAction(20, func(*encodedAction) Action { return PopMPLS{} })
+var codePopMPLS = declareAction(20, func(e *encodedAction) Action { return PopMPLS{wire.Uint16(e[4:])} })
 
-func (PopMPLS) appendText(text []byte) []byte { return append(text, "pop_mpls:0x0806"...) }
+func (a PopMPLS) appendText(text []byte) []byte {
+	return fmt.Appendf(text, "pop_mpls:0x%04x", a.EthType)
+}
 
-func (PopMPLS) appendWire(buffer []byte) []byte {
-	return wire.AppendUint16(codePopMPLS.appendHeader(buffer), EthTypeARP)
+func (a PopMPLS) appendWire(buffer []byte) []byte {
+	return wire.AppendUint16(codePopMPLS.appendHeader(buffer), a.EthType)
 }
 
 // PushVLAN adds an 802.1Q tag.

@@ -12,7 +12,7 @@ type feature struct {
 	isGuard bool
 	// option, unless 0, selects staticRules instead, and enables obsoletes and successors. options.go applies it.
 	option entry.PipelineOptions
-	// obsoletes, unless nil, selects static flows of an entry.Host or of AppendCommonStatic to remove.
+	// obsoletes, unless nil, selects static flows to remove.
 	obsoletes func(Rule) bool
 	// successors replaces each flow of a shape by one flow of each listed shape, with the same operands.
 	// A flow of another shape needs another match or priority. To add to a flow, list its own shape too.
@@ -63,6 +63,7 @@ var features = []*feature{
 	&metadataFeature, &portLimitFeature, &sharingFeature,
 	&gatewaySourceFeature, &detachedCIDRFeature, &ipv6MetadataFeature,
 	&linkLocalAliasFeature,
+	&ipv6PeerFeature, &unparsedFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

@@ -32,7 +32,7 @@ const phaseARPMetered = 1
 // next output. A recirculation puts the meter into a datapath flow of its own. The label, which no packet ever gets, forces one for ARP.
 func newARPMeter(slot uint64, request Request, meterBase uint32) Rule {
 	return Rule{TableAgent, priorityOverride, []Match{matchARP, matchExact(RegisterSlot, slot), matchExact(RegisterRequest, uint64(request))},
-		[]Action{Meter{meterBase + uint32(slot)}, PushMPLS{}, PopMPLS{}}}
+		[]Action{Meter{meterBase + uint32(slot)}, PushMPLS{}, PopMPLS{EthTypeARP}}}
 }
 
 // arpLimitFeature limits the ARP of a port before the switch answers it. It has a lower limit for the requests to a

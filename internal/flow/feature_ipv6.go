@@ -50,6 +50,8 @@ var ipv6TableDescriptions = map[Table]tableDescription{
 	TableIPv6RouterOutput:  {"IPv6 router output", "the router has no IPv6 address in the destination network"},
 	TableIPv6OwnClaim:      {"IPv6 claim: own address", "the lookup failed"},
 	TableIPv6Discovery:     {"IPv6 neighbor discovery", "the message claims the address of another port or of the router"},
+	TableIPv6Peer:          {"IPv6 peer", "the lookup failed"},
+	TableIPv6ClaimMAC:      {"IPv6 claim: MAC", "the switch could not set the message's link-layer option to the port's MAC"},
 }
 
 // The wide shapes.
@@ -96,6 +98,9 @@ const (
 	shapeAliasedAdvertisement
 	shapeAliasedDestination
 	shapeAliasedSolicitation
+	shapeIPv6OnLinkPeer
+	shapeIPv6GatewayPort
+	shapeIPv6ProviderMember
 )
 
 // The requests for IPv6 packets.

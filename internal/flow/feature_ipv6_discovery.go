@@ -188,13 +188,17 @@ func newSolicitationRule(rank uint16, actions []Action, matches ...Match) Rule {
 
 // newClaimRules returns the flows that look up the address for which a port's message names a MAC. That MAC becomes the one by which the network knows the port.
 func newClaimRules(icmpType uint64, claimed, option Field) []Rule {
-	lookUpClaim := []Action{
-		Push{FieldEthDestination}, SetField{RegisterLookup, lookupOwner}, SetField{registerIPv6Kind, kindUnknown}, Move{claimed, RegisterNeighborIPv6},
-		Resubmit{TableIPv6Neighbors}, Resubmit{TableIPv6OwnClaim}, SetField{RegisterLookup, lookupNone}, Pop{FieldEthDestination}, Resubmit{TableIPv6Discovery},
-	}
+	lookUpClaim := newClaimLookup(claimed)
 	return []Rule{
 		newIPv6Rule(TableIPv6Claim, priorityOverride, matchDiscovery(icmpType, matchExact(option, 0)), lookUpClaim...),
 		newIPv6Rule(TableIPv6Claim, priorityNormal, matchDiscovery(icmpType), append([]Action{Move{FieldEthSource, option}}, lookUpClaim...)...),
+	}
+}
+
+func newClaimLookup(claimed Field) []Action {
+	return []Action{
+		Push{FieldEthDestination}, SetField{RegisterLookup, lookupOwner}, SetField{registerIPv6Kind, kindUnknown}, Move{claimed, RegisterNeighborIPv6},
+		Resubmit{TableIPv6Neighbors}, Resubmit{TableIPv6OwnClaim}, SetField{RegisterLookup, lookupNone}, Pop{FieldEthDestination}, Resubmit{TableIPv6Discovery},
 	}
 }
 

@@ -55,10 +55,7 @@ var ipv6SecurityFeature = feature{
 		},
 		// The scope, the operands and the value are those of shapeMember.
 		shapeIPv6Member: func(scope, operands uint64, ip Bits, value uint64, _ Bits) Rule {
-			rule := convertToIPv6(expandMemberShape(scope, operands, value))
-			remote := getIPv6RemoteField(rule.Table)
-			rule.Matches[slices.Index(rule.Matches, matchExact(getRemoteField(rule.Table), 0))] = Match{remote, ip, remote.FullMask()}
-			return rule
+			return convertMemberToIPv6(expandMemberShape(scope, operands, value), ip)
 		},
 	},
 	// Package trace describes these entries, as it does those of IPv4.
@@ -73,10 +70,21 @@ var ipv6SecurityFeature = feature{
 			member := record.IPv6Member()
 			var narrow [1]Flow
 			AppendMember(narrow[:0], record.Partition.Number(), record.Partition.Kind() == entry.PartitionDestinations,
-				entry.Member{Tenant: member.Tenant, GroupIndex: member.GroupIndex, HasVersion4Flows: true, IsInProvider: member.IsInProvider})
+				entry.Member{Tenant: member.Tenant, GroupIndex: member.GroupIndex, HasVersion4Flows: true, IsInProvider: member.IsInProvider, IsScoped: member.IsScoped, Network: member.Network})
+			if member.IsScoped {
+				return flowList{widenFlow(narrow[0], shapeIPv6ProviderMember, member.IP)}
+			}
 			return flowList{widenFlow(narrow[0], shapeIPv6Member, member.IP)}
 		}},
 	},
+}
+
+// convertMemberToIPv6 takes the flow of a member with the IPv4 address 0.
+func convertMemberToIPv6(rule Rule, ip Bits) Rule {
+	rule = convertToIPv6(rule)
+	remote := getIPv6RemoteField(rule.Table)
+	rule.Matches[slices.Index(rule.Matches, matchExact(getRemoteField(rule.Table), 0))] = Match{remote, ip, remote.FullMask()}
+	return rule
 }
 
 // widenFlow returns a flow of a wide shape with the operands of narrow.

@@ -53,8 +53,12 @@ var outsideDestinationFeature = feature{
 				return flowList{newFlow(shapeGatewayPort, network, uint64(candidate.MAC)<<1, 0), newFlow(shapeGatewayPort, network, uint64(candidate.MAC)<<1|1, 0)}
 			},
 			func(record entry.Record, names Names) string {
-				return fmt.Sprintf("%s: %s may send from %s", names.Network(record.Partition.Number()), record.AddressCandidate().MAC, record.AddressCandidate().Prefix)
+				return describeCandidate(record, names, record.AddressCandidate().MAC, record.AddressCandidate().Prefix)
 			},
 		},
 	},
+}
+
+func describeCandidate(record entry.Record, names Names, mac entry.MAC, prefix fmt.Stringer) string {
+	return fmt.Sprintf("%s: %s may send from %s", names.Network(record.Partition.Number()), mac, prefix)
 }

@@ -62,7 +62,7 @@ var publicAddressFeature = feature{
 		},
 		// It leaves an address behind a gateway port, for which TableGatewayPort has not applied markOutside.
 		shapeOnLinkPeer: func(network, prefix, _ uint64) Rule {
-			matches := []Match{matchMasked(RegisterTenant, lookupTenant<<outsideTenantShift, 0xff<<outsideTenantShift), matchExact(RegisterNetwork, network)}
+			matches := []Match{matchMasked(RegisterTenant, lookupTenant<<outsideTenantShift, outsideTenantMask), matchExact(RegisterNetwork, network)}
 			return Rule{TableOnLink, priorityNormal, appendPackedPrefix(matches, RegisterNeighborIP, prefix), []Action{markOnLink}}
 		},
 		shapeLocalPeer: func(network, ip, _ uint64) Rule {

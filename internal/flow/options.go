@@ -38,6 +38,15 @@ func selectFeatures(options entry.PipelineOptions) []*feature {
 	return slices.DeleteFunc(slices.Clone(features), func(declared *feature) bool { return declared.option&options == 0 })
 }
 
+// isObsolete reports whether one of selected removes the static flow rule. No feature removes its own.
+func isObsolete(rule Rule, selected []*feature) bool {
+	return slices.ContainsFunc(selected, func(declared *feature) bool {
+		return declared.obsoletes != nil && declared.obsoletes(rule) && !slices.ContainsFunc(declared.staticRules, func(own Rule) bool {
+			return own.Table == rule.Table && own.Priority == rule.Priority && slices.Equal(own.Matches, rule.Matches)
+		})
+	})
+}
+
 func newRevision(selected []*feature) *Revision {
 	r := &Revision{successors: map[shape][]shape{}, static: map[Key]Flow{}}
 	for _, kind := range flagShapes {
@@ -65,9 +74,7 @@ func newRevision(selected []*feature) *Revision {
 			continue
 		}
 		kind, converted := current.Key.getShape(), current.packFlags()
-		if slices.ContainsFunc(selected, func(declared *feature) bool {
-			return declared.obsoletes != nil && declared.obsoletes(current.expandShape(kind))
-		}) {
+		if isObsolete(current.expandShape(kind), selected) {
 			converted = Flow{}
 		}
 		r.static[current.Key], r.isAffected[kind] = converted, true
@@ -112,12 +119,15 @@ func (r *Revision) appendConverted(flows []Flow, previous Flow) []Flow {
 
 // AppendOptionStatic appends the static flows that options add.
 func AppendOptionStatic(flows []Flow, options entry.PipelineOptions) []Flow {
+	selected := selectFeatures(options)
 	for featureIndex, declared := range features {
 		if declared.option&options == 0 {
 			continue
 		}
-		for index := range declared.staticRules {
-			flows = append(flows, newFlow(shapeOptionStatic, uint64(featureIndex), uint64(index), 0))
+		for index, rule := range declared.staticRules {
+			if !isObsolete(rule, selected) {
+				flows = append(flows, newFlow(shapeOptionStatic, uint64(featureIndex), uint64(index), 0))
+			}
 		}
 	}
 	return flows

@@ -155,6 +155,7 @@ const (
 	shapeIPv6MetadataDrop
 	shapeIPv6MetadataSolicitation
 	shapeIPv6MetadataReply
+	shapeIPv6Ownerless
 )
 
 // The wide shapes are in feature_ipv6.go. Those from wideShapeLimit on are in unpacked_flags.go.

@@ -39,6 +39,9 @@ func (e *execution) executeTables(table flow.Table, isSubroutine bool) {
 func (e *execution) executeActions(actions []flow.Action) (next flow.Table, continues bool) {
 	fields := &e.fields
 	for index, action := range actions {
+		if e.ObserveAction != nil {
+			e.ObserveAction(action, e.packet.applyFields(fields), *fields)
+		}
 		switch action := action.(type) {
 		case flow.SetField:
 			fields.Set(action.Field, flow.Bits{Low: action.Value})
@@ -53,8 +56,12 @@ func (e *execution) executeActions(actions []flow.Action) (next flow.Table, cont
 		case flow.Pop:
 			fields.Set(action.Field, e.stack[len(e.stack)-1])
 			e.stack = e.stack[:len(e.stack)-1]
-		case flow.CheckLength: // A Packet has no length, and fits every MTU.
-			fields.SetBits(action.Field, int(action.Offset), 1, flow.Bits{})
+		case flow.CheckLength:
+			var isLonger flow.Bits
+			if e.packet.Length > action.Length {
+				isLonger.Low = 1
+			}
+			fields.SetBits(action.Field, int(action.Offset), 1, isLonger)
 		case flow.LoadLiveness: // Every interface counts as marked.
 			fields.SetBits(action.Field, 0, 16, flow.Bits{Low: flow.NotLive})
 		case flow.DecrementTTL:

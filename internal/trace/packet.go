@@ -59,14 +59,24 @@ const (
 	EchoReply
 	// ICMPError is a message about the packet that Packet.Quoted identifies.
 	ICMPError
+	// The others exist only in IPv6.
+	RouterSolicitation
+	RouterAdvertisement
+	NeighborSolicitation
+	NeighborAdvertisement
+	icmpKindCount
 )
 
-var icmpTypes = [...]uint64{EchoRequest: flow.ICMPEchoRequest, EchoReply: flow.ICMPEchoReply, ICMPError: flow.ICMPUnreachable}
+var icmpTypes = [icmpKindCount]uint64{EchoRequest: flow.ICMPEchoRequest, EchoReply: flow.ICMPEchoReply, ICMPError: flow.ICMPUnreachable}
 
 // icmpCodes makes an ICMPError a "port unreachable".
-var icmpCodes = [len(icmpTypes)]uint64{ICMPError: 3}
+var icmpCodes = [icmpKindCount]uint64{ICMPError: 3}
 
-var icmpv6Types = [...]uint64{EchoRequest: flow.ICMPv6EchoRequest, EchoReply: flow.ICMPv6EchoReply, ICMPError: flow.ICMPv6Unreachable}
+var icmpv6Types = [icmpKindCount]uint64{
+	EchoRequest: flow.ICMPv6EchoRequest, EchoReply: flow.ICMPv6EchoReply, ICMPError: flow.ICMPv6Unreachable,
+	RouterSolicitation: flow.ICMPv6RouterSolicitation, RouterAdvertisement: flow.ICMPv6RouterAdvertisement,
+	NeighborSolicitation: flow.ICMPv6NeighborSolicitation, NeighborAdvertisement: flow.ICMPv6NeighborAdvertisement,
+}
 
 // Packet is the headers of an Ethernet frame.
 type Packet struct {
@@ -77,9 +87,15 @@ type Packet struct {
 	// In ARP, SourceIP is the sender's IP and DestinationIP is the target's.
 	Tuple
 	TTL uint8
+	// Length is that of the frame. With 0 the packet fits every MTU.
+	Length uint16
 
 	ICMP   ICMPKind
 	Quoted Tuple
+
+	// NeighborTarget and NeighborMAC, the link-layer option or 0, belong to a neighbor solicitation or advertisement.
+	NeighborTarget entry.IPv6
+	NeighborMAC    entry.MAC
 
 	ARPOperation               uint16
 	ARPSenderMAC, ARPTargetMAC entry.MAC
@@ -150,6 +166,13 @@ func formatProtocol(protocol uint8) string {
 	return fmt.Sprintf("protocol %d", protocol)
 }
 
+func (p Packet) getNeighborMACField() flow.Field {
+	if p.ICMP == NeighborAdvertisement {
+		return flow.FieldNeighborTargetMAC
+	}
+	return flow.FieldNeighborSourceMAC
+}
+
 // parseFields returns the header fields of p. Pipeline fields are zero.
 func (p Packet) parseFields() flow.Values {
 	var fields flow.Values
@@ -171,6 +194,7 @@ func (p Packet) parseFields() flow.Values {
 		fields[flow.FieldUDPSource].Low = uint64(p.SourcePort)
 		fields[flow.FieldUDPDestination].Low = uint64(p.DestinationPort)
 		fields[flow.FieldTCPDestination].Low = uint64(p.DestinationPort)
+		fields[flow.FieldNeighborTarget], fields[p.getNeighborMACField()].Low = flow.Bits(p.NeighborTarget), uint64(p.NeighborMAC)
 	case flow.EthTypeARP:
 		fields[flow.FieldARPOperation].Low = uint64(p.ARPOperation)
 		fields[flow.FieldARPSenderIP].Low = uint64(p.SourceIP)
@@ -192,7 +216,8 @@ func (p Packet) applyFields(fields *flow.Values) Packet {
 		p.SourceIP = entry.IP(fields[flow.FieldSourceIP].Low)
 		p.DestinationIP = entry.IP(fields[flow.FieldDestinationIP].Low)
 		p.TTL = uint8(fields[flow.FieldTTL].Low)
-		if fields[flow.FieldICMPType].Low == flow.ICMPEchoReply || fields[flow.FieldICMPv6Type].Low == flow.ICMPv6EchoReply {
+		p.NeighborTarget, p.NeighborMAC = entry.IPv6(fields[flow.FieldNeighborTarget]), entry.MAC(fields[p.getNeighborMACField()].Low)
+		if p.ICMP == EchoRequest && (fields[flow.FieldICMPType].Low == flow.ICMPEchoReply || fields[flow.FieldICMPv6Type].Low == flow.ICMPv6EchoReply) {
 			p.ICMP = EchoReply
 		}
 	case flow.EthTypeARP:

@@ -92,6 +92,8 @@ type Switch struct {
 	ResolveNeighbor func(network uint32, ip entry.IP) entry.MAC
 	// ResolveIPv6Neighbor does the same for flow.RequestIPv6Resolve.
 	ResolveIPv6Neighbor func(network uint32, ip entry.IPv6) entry.MAC
+	// ObserveAction, unless nil, is called before each action, also those that a Result omits.
+	ObserveAction func(action flow.Action, packet Packet, fields flow.Values)
 }
 
 // NewSwitch indexes a copy of flows.

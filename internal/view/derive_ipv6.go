@@ -60,14 +60,19 @@ func (c *derivation) addIPv6Port(network entry.PartitionID, port *intent.Port) {
 	for _, neighbor.IP = range port.ListIPv6Neighbors() {
 		c.addEntry(partition, neighbor.Encode())
 	}
+	isScoped := port.IsInProvider && c.featureVersion >= intent.FeatureVersion6
 	for index, prefix := range port.ListIPv6VirtualPrefixes() {
 		c.addEntry(network, entry.IPv6VirtualPrefix{Prefix: prefix, Tenant: cmp.Or(port.NetworkTenant, port.Tenant)}.Encode())
-		c.addEntry(network, entry.IPv6Candidate{MAC: port.MAC, Index: uint8(index), Prefix: prefix}.Encode())
+		c.addEntry(network, entry.IPv6Candidate{MAC: port.MAC, Index: uint8(index), Prefix: prefix, IsInProvider: isScoped}.Encode())
 	}
 	memberIPs := port.ListIPv6MemberIPs()
 	for _, group := range port.Groups {
 		for _, ip := range memberIPs {
-			c.addToRemoteGroup(group.Number, entry.IPv6Member{IP: ip, Tenant: port.GetMemberTenant(group), GroupIndex: group.Index, IsInProvider: port.IsInProvider}.Encode())
+			member := entry.IPv6Member{IP: ip, Tenant: port.GetMemberTenant(group), GroupIndex: group.Index, IsInProvider: port.IsInProvider, IsScoped: isScoped}
+			c.addToRemoteGroup(group.Number, member.Encode())
+			if member.Network = port.Network; isScoped {
+				c.addToRemoteGroup(group.Number, member.Encode())
+			}
 		}
 	}
 }

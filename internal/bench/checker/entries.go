@@ -36,7 +36,7 @@ func appendResourceFlows(flows []flow.Flow, id entry.PartitionID, resource inten
 	emit := func(produced entry.Entry) {
 		flows = compilers[featureVersion].AppendFlows(flows, entry.Record{Partition: id, Entry: produced})
 	}
-	emitIPv6Entries(resource, id, emit)
+	emitIPv6Entries(resource, id, featureVersion, emit)
 	switch resource := resource.(type) {
 	case *intent.Network:
 		isService := id.Kind() == entry.PartitionServices

@@ -9,7 +9,7 @@ import (
 )
 
 // emitIPv6Entries emits those of resource in the partition with id, except for rules. It omits the entries that have no flows.
-func emitIPv6Entries(resource intent.Resource, id entry.PartitionID, emit func(entry.Entry)) {
+func emitIPv6Entries(resource intent.Resource, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {
 	switch resource := resource.(type) {
 	case *intent.Network:
 		if isProvider := resource.Provider != nil; resource.IPv6 != nil && isProvider == (id.Kind() == entry.PartitionServices) {
@@ -29,7 +29,7 @@ func emitIPv6Entries(resource intent.Resource, id entry.PartitionID, emit func(e
 		}
 	case *intent.Port:
 		if resource.IPv6 != nil {
-			emitIPv6Port(resource, id, emit)
+			emitIPv6Port(resource, id, featureVersion, emit)
 		}
 	}
 }
@@ -90,7 +90,7 @@ func emitIPv6Gateway(router *intent.Router, id entry.PartitionID, emit func(entr
 	}
 }
 
-func emitIPv6Port(port *intent.Port, id entry.PartitionID, emit func(entry.Entry)) {
+func emitIPv6Port(port *intent.Port, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {
 	isForeign := port.NetworkTenant != 0 && port.NetworkTenant != port.Tenant && !port.IsSecurityDisabled && len(port.Pairs)+len(port.IPv6.Pairs.Items) == 0
 	guestMAC, isPublic, pairs := cmp.Or(port.InterfaceMAC, port.MAC), isForeign && port.IsInProvider, port.IPv6.Pairs.Items
 	ownIPs := append([]entry.IPv6{getLinkLocal(guestMAC)}, port.IPv6.IPs.Items...)
@@ -98,6 +98,7 @@ func emitIPv6Port(port *intent.Port, id entry.PartitionID, emit func(entry.Entry
 		ownIPs[0] = getLinkLocal(port.MAC)
 		ownIPs[0].Low ^= (0xfffe ^ 0xfffd) << 24
 	}
+	isScoped := port.IsInProvider && featureVersion >= intent.FeatureVersion6
 	switch kind := id.Kind(); {
 	case kind == entry.PartitionPublicAddresses && isPublic && id.Number() == port.Network:
 		for _, ip := range ownIPs {
@@ -107,13 +108,18 @@ func emitIPv6Port(port *intent.Port, id entry.PartitionID, emit func(entry.Entry
 		for _, ip := range ownIPs {
 			emit(entry.IPv6Neighbor{IP: ip, MAC: port.MAC, Owner: entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant), Tenant: port.Tenant, IsFixed: port.Hypervisor != 0}.Encode())
 		}
+		isCandidate := port.IsSecurityDisabled
 		if port.IsSecurityDisabled {
-			emit(entry.IPv6VirtualPrefix{}.Encode())
+			emit(entry.IPv6VirtualPrefix{Tenant: cmp.Or(port.NetworkTenant, port.Tenant)}.Encode())
 		}
 		for _, pair := range pairs {
 			if pair.Prefix.Length != 128 || !slices.Contains(ownIPs, pair.Prefix.IP) {
 				emit(entry.IPv6VirtualPrefix{Prefix: pair.Prefix, Tenant: cmp.Or(port.NetworkTenant, port.Tenant)}.Encode())
+				isCandidate = true
 			}
+		}
+		if isCandidate {
+			emit(entry.IPv6Candidate{MAC: port.MAC, IsInProvider: isScoped}.Encode())
 		}
 	case kind == entry.PartitionLocalPorts:
 		local := entry.IPv6Port{Slot: port.Slot, MAC: port.MAC, IsUnfiltered: port.IsSecurityDisabled, IsForeign: isForeign}
@@ -150,7 +156,11 @@ func emitIPv6Port(port *intent.Port, id entry.PartitionID, emit func(entry.Entry
 		for _, group := range port.Groups {
 			for _, ip := range memberIPs {
 				if group.Number == id.Number() {
-					emit(entry.IPv6Member{IP: ip, Tenant: getMemberTenant(port, group), GroupIndex: group.Index, IsInProvider: port.IsInProvider}.Encode())
+					member := entry.IPv6Member{IP: ip, Tenant: getMemberTenant(port, group), GroupIndex: group.Index, IsInProvider: port.IsInProvider, IsScoped: isScoped}
+					emit(member.Encode())
+					if member.Network = port.Network; isScoped {
+						emit(member.Encode())
+					}
 				}
 			}
 		}

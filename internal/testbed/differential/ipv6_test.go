@@ -44,7 +44,12 @@ func (w world) mapIntent() world {
 	}
 	w = w.clone()
 	for _, network := range w.networks {
-		network.Cidrs = append(network.Cidrs, mapText(network.Cidrs[0]))
+		for _, cidr := range network.Cidrs {
+			network.Cidrs = append(network.Cidrs, mapText(cidr))
+		}
+		if network.Provider != nil {
+			network.Subnets = []*holdfastv1.Subnet{{Cidr: mapText(network.Cidrs[0]), Dhcp: &holdfastv1.DHCP{Gateway: mapText(network.Dhcp.Gateway)}}}
+		}
 	}
 	for _, port := range w.ports {
 		for _, ip := range port.Ips {
@@ -157,7 +162,8 @@ func findGuestMAC(port *holdfastv1.Port, address netip.Addr) string {
 	return cmp.Or(port.AllowedAddressPairs[index].Mac, port.Mac)
 }
 
-// findIPv6RemoteTenant is findRemoteTenant for IPv6. It returns "" for an address that is neither an IP nor a single pair in the routing domain.
+// findIPv6RemoteTenant is findRemoteTenant for IPv6. It returns "" for an address that is neither an IP nor,
+// unless port is foreign, a single pair in the routing domain.
 func (w world) findIPv6RemoteTenant(port *holdfastv1.Port, address netip.Addr) string {
 	host, network := w.getTenant(port), port.Network
 	if w.routers[host] != nil && w.containsAddress(getNetworkID(host, address), address) {
@@ -167,11 +173,15 @@ func (w world) findIPv6RemoteTenant(port *holdfastv1.Port, address netip.Addr) s
 		return cmp.Or(owner.Tenant, host)
 	}
 	for _, other := range w.ports {
-		if other.Network == network && slices.ContainsFunc(other.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool { return pair.Cidr == address.String()+"/32" }) {
+		if other.Network == network && hasSinglePair(other, address) && !w.isForeign(port) {
 			return host
 		}
 	}
 	return ""
+}
+
+func hasSinglePair(port *holdfastv1.Port, address netip.Addr) bool {
+	return slices.ContainsFunc(port.AllowedAddressPairs, func(pair *holdfastv1.AddressPair) bool { return pair.Cidr == address.String()+"/32" })
 }
 
 // mayHaveEntry reports whether the port of key has seen its tuple, with any owners.

@@ -30,7 +30,7 @@ func NewConvertedSampleTable() []flow.Flow {
 			flow.NewIPv6Route(1<<32-1, entry.IPv6Route{Destination: host, Network: entry.MaxNetwork, NextHop: ip}),
 			flow.NewIPv6Route(1, entry.IPv6Route{Destination: entry.IPv6Prefix{IP: entry.IPv6{High: ip.High}, Length: 65}, Connected: true, Network: 1}))
 	}
-	flows = append(flows, newIPv6Samples()...)
+	flows = flow.GetRevision(entry.Version6Options).Convert(append(flows, newIPv6Samples()...), len(flows))
 	subnet := entry.Prefix{IP: 0xc6336400, Length: 24}
 	for index, declared := range []interface{ Encode() entry.Entry }{
 		entry.NetworkMTU{MTU: 1450}, entry.NetworkMTU{MTU: 65535, IsProvider: true},
@@ -54,6 +54,7 @@ func newIPv6Samples() (flows []flow.Flow) {
 		entry.IPv6Source{Slot: slot, Prefix: host, MAC: mac, SelectsMAC: true}, entry.IPv6Source{Slot: slot, Index: 512, Prefix: subnet, MAC: mac, IsPair: true, SelectsMAC: true},
 		entry.IPv6Source{Slot: 1, IsPair: true}, entry.IPv6VirtualPrefix{}, entry.IPv6VirtualPrefix{Prefix: subnet}, entry.IPv6VirtualPrefix{Prefix: host, Tenant: network},
 		entry.IPv6Member{IP: host.IP, Tenant: network, GroupIndex: slot}, entry.IPv6Member{IP: host.IP, Tenant: 1, GroupIndex: 1, IsInProvider: true},
+		entry.IPv6Member{IP: subnet.IP, Tenant: 1, GroupIndex: 1, IsInProvider: true, IsScoped: true, Network: network}, entry.IPv6Candidate{MAC: mac, IsInProvider: true},
 		entry.IPv6Gateway{Network: network, IP: 1}, entry.IPv6Route{Destination: subnet, Network: network, NextHop: host.IP, IsExternal: true}, entry.IPv6Subnet{CIDR: subnet, Gateway: host.IP, IsProvider: true},
 		entry.IPv6LocalGateway{LocalGateway: entry.LocalGateway{Slot: slot, Router: network, Network: network, IP: 1, IsSoleCandidate: true}, IPv6: subnet.IP, TunnelIP: 2},
 		entry.IPv6Rule{}, entry.IPv6Rule{Rule: entry.Rule{Protocol: entry.ProtocolICMPCode, Detail: 128 << 8}, RemotePrefix: subnet},
