@@ -42,6 +42,8 @@ const (
 	OptionIPv6PeersChecked PipelineOptions = 1 << 33
 	// OptionUnparsedDropped drops the ARP and neighbor messages that Open vSwitch cannot parse. It requires OptionIPv6.
 	OptionUnparsedDropped PipelineOptions = 1 << 34
+	// OptionSendersMetered meters a port's neighbor messages and RARP as its ARP, and gives a gateway three meters. It requires OptionIPv6 and OptionGateways.
+	OptionSendersMetered PipelineOptions = 1 << 35
 )
 
 // Version5Options are those of every view at feature version 5. They must not change.
@@ -57,7 +59,7 @@ const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOver
 	OptionPeerOwnersCarried
 
 // Version6Options are those of every view at feature version 6. They must not change once that is released.
-const Version6Options = Version5Options | OptionIPv6PeersChecked | OptionUnparsedDropped
+const Version6Options = Version5Options | OptionIPv6PeersChecked | OptionUnparsedDropped | OptionSendersMetered
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

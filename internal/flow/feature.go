@@ -19,9 +19,11 @@ type feature struct {
 	successors map[shape][]shape
 	// unusedValueBits has, for a successor, the bits of the value that its template ignores. A change of those must not write it again.
 	unusedValueBits map[shape]uint64
-	templates       map[shape]template
-	wideTemplates   map[shape]wideTemplate
-	entries         map[entry.Kind]entryDeclaration
+	// scopeOnly lists the successors whose templates ignore the operands and the value.
+	scopeOnly     []shape
+	templates     map[shape]template
+	wideTemplates map[shape]wideTemplate
+	entries       map[entry.Kind]entryDeclaration
 }
 
 // template expands the operands of a flow of one shape. Its table, priority and match must not depend on value.
@@ -63,7 +65,7 @@ var features = []*feature{
 	&metadataFeature, &portLimitFeature, &sharingFeature,
 	&gatewaySourceFeature, &detachedCIDRFeature, &ipv6MetadataFeature,
 	&linkLocalAliasFeature,
-	&ipv6PeerFeature, &unparsedFeature,
+	&ipv6PeerFeature, &unparsedFeature, &senderMeterFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

@@ -28,6 +28,9 @@ const (
 	// RequestGatewayMessage has an ARPGatewayMessage, and RequestGatewayARP has ARP for or from the address of a local gateway.
 	RequestGatewayMessage
 	RequestGatewayARP
+	// These two only apply a meter of the port, to packets other than ARP.
+	requestDiscoveryInput
+	requestPhysical
 )
 
 // These meters are for the packets that come from no local port. Each source has
@@ -40,6 +43,7 @@ const (
 	meterProviderAnnouncement
 	meterOwnAnnouncement
 	meterGatewayMessage
+	meterForeignGatewayARP
 
 	// SharedMeterCount is the number of those meters.
 	SharedMeterCount = iota
@@ -53,7 +57,7 @@ func (r Request) String() string {
 		"", "answers the DHCP request", "reports the expired TTL to the sender", "resolves the next hop with ARP",
 		"learns from the ARP packet", "learns from the ARP packet", "learns from the ARP packet", "translates the ICMP error", "translates the ICMP error",
 		"answers the ARP request only if it is for the DHCP server", "", "", "fragments the packet, or reports its length to the sender",
-		"elects the holder of a gateway", "answers the ARP request if it holds the gateway",
+		"elects the holder of a gateway", "answers the ARP request if it holds the gateway", "", "",
 	}[r]
 }
 

@@ -77,6 +77,7 @@ const (
 	fieldOrigin
 	fieldDelivering
 	fieldMetered
+	fieldSenderMetered
 
 	// FieldCount is the number of fields.
 	FieldCount
@@ -174,12 +175,13 @@ var fields = [FieldCount]fieldDeclaration{
 	FieldTCPFlags:                 declareField("tcp_flags", "tcp_flags", "NXM_NX_TCP_FLAGS", 16, hexadecimal, classONF+42, 0),
 	FieldWideRegister3:            declareField("xxreg3", "xxreg3", "NXM_NX_XXREG3", 128, hexadecimal, classNicira+114, 0),
 
-	fieldPhase:       {parent: registerFlags, offset: 0, width: 8},
-	fieldRequest:     {parent: registerFlags, offset: 8, width: 8},
-	fieldDestination: {parent: registerFlags, offset: 16, width: 4},
-	fieldOrigin:      {parent: registerFlags, offset: 20, width: 4},
-	fieldDelivering:  {parent: registerFlags, offset: 24, width: 4},
-	fieldMetered:     {parent: registerFlags, offset: 28, width: 2},
+	fieldPhase:         {parent: registerFlags, offset: 0, width: 8},
+	fieldRequest:       {parent: registerFlags, offset: 8, width: 8},
+	fieldDestination:   {parent: registerFlags, offset: 16, width: 4},
+	fieldOrigin:        {parent: registerFlags, offset: 20, width: 4},
+	fieldDelivering:    {parent: registerFlags, offset: 24, width: 4},
+	fieldMetered:       {parent: registerFlags, offset: 28, width: 2},
+	fieldSenderMetered: {parent: registerFlags, offset: 30, width: 1},
 }
 
 // Values of FieldEthType, FieldVLAN, FieldARPOperation, FieldFragment, FieldProtocol and FieldICMPType.

@@ -17,7 +17,7 @@ func (m Meter) appendWire(buffer []byte) []byte {
 	return wire.AppendUint32(wire.AppendUint32(buffer, instructionMeter<<16), m.ID)
 }
 
-// The ID of a port's meter is its slot plus one of these.
+// The ID of a port's meter is its slot plus one of these. A gateway uses the second for its own address, and the third for its unresolved next hops.
 const (
 	meterBaseAgent     = 0
 	meterBaseARP       = 100000

@@ -13,8 +13,9 @@ type Revision struct {
 	// isAffected is indexed by shape, and spares most flows any further work.
 	isAffected [256]bool
 	successors map[shape][]shape
-	// unusedValueBits is indexed by shape.
+	// unusedValueBits and isScopeOnly are indexed by shape.
 	unusedValueBits [256]uint64
+	isScopeOnly     [256]bool
 	// static has the converted form of each static flow, or the zero Flow if that is obsolete.
 	static map[Key]Flow
 }
@@ -55,6 +56,9 @@ func newRevision(selected []*feature) *Revision {
 	for _, declared := range selected {
 		for kind, bits := range declared.unusedValueBits {
 			r.unusedValueBits[kind] = bits
+		}
+		for _, kind := range declared.scopeOnly {
+			r.isScopeOnly[kind] = true
 		}
 		for kind, successors := range declared.successors {
 			if earlier, isTaken := r.successors[kind]; isTaken {
@@ -112,6 +116,9 @@ func (r *Revision) appendConverted(flows []Flow, previous Flow) []Flow {
 	for _, kind := range successors {
 		successor := previous.withShape(kind)
 		successor.Value &^= r.unusedValueBits[kind]
+		if r.isScopeOnly[kind] {
+			successor = Flow{Key: Key{successor.Key[0]}}
+		}
 		flows = append(flows, successor.packFlags())
 	}
 	return flows

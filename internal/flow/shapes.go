@@ -156,6 +156,11 @@ const (
 	shapeIPv6MetadataSolicitation
 	shapeIPv6MetadataReply
 	shapeIPv6Ownerless
+	shapeDiscoveryMeter
+	shapePhysicalMeter
+	shapeGatewayARPMeter
+	shapeGatewayResolveMeter
+	shapeGatewayIPv6ResolveMeter
 )
 
 // The wide shapes are in feature_ipv6.go. Those from wideShapeLimit on are in unpacked_flags.go.

@@ -167,7 +167,7 @@ const (
 	RegisterOwner = FieldRegister8
 	// RegisterMark is the ct_mark that the connection must have: the current owners of its source and destination.
 	RegisterMark = FieldRegister9
-	// registerFlags holds the subfields below. Its bits 30 and 31 are free.
+	// registerFlags holds the subfields below. Its bit 31 is free.
 	registerFlags = FieldRegister10
 	// RegisterLookup is 0 unless TableNeighbors runs as a subroutine.
 	RegisterLookup = FieldRegister11

@@ -119,11 +119,12 @@ func newProviderNetwork() *holdfastv1.Network {
 		Dhcp: &holdfastv1.DHCP{Gateway: uplinkGateway.String()}, Provider: &holdfastv1.Provider{PhysicalNetwork: "physical"}}
 }
 
-// resolveUplinkGateway answers an ARP request or a solicitation for the gateway. It reports whether frame is ARP.
+// resolveUplinkGateway answers an ARP request or a solicitation for the gateway. It reports whether frame is ARP or such a solicitation.
 func (f *fabric) resolveUplinkGateway(uplink vif, frame []byte) bool {
 	if advertisement := answerSolicitation(frame, uplinkGateway); advertisement != nil {
 		_, err := unix.Write(f.taps[uplink], advertisement)
 		require.NoError(f.t, err)
+		return true
 	}
 	if !slices.Equal(frame[12:14], encodeFields(uint16(ethTypeARP))) {
 		return false

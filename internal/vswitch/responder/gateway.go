@@ -1,6 +1,7 @@
 package responder
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -26,6 +27,35 @@ func (r *Responder) mayBePhysical(network *networkView, key flow.LearnedKey) boo
 		return learned.questionCount > 1 || !network.isCandidate(key.IP, learned.macs[0])
 	}
 	return r.queries[key] != nil && r.queries[key].age > 0
+}
+
+// resolveDefaultNextHops asks for the unknown default next hops of the local gateways' networks, before a packet needs them.
+// All guests of a gateway share the meter of such packets, so one guest's stream could delay the others after a failover.
+func (r *Responder) resolveDefaultNextHops(local *localView) (err error) {
+	for _, network := range local.gatewayNetworks {
+		var keys []flow.LearnedKey
+		for _, route := range r.readGuestRoutes(network) {
+			if route.Destination.Length == 0 && route.NextHop != 0 {
+				keys = append(keys, flow.LearnedKey{Network: network, IP: route.NextHop})
+			}
+		}
+		r.readPartition(entry.PartitionServices, network, func(record entry.Record) {
+			if record.Kind() == entry.KindIPv6Subnet && !record.IPv6Subnet().Gateway.IsZero() {
+				keys = append(keys, flow.LearnedKey{Network: network, IPv6: record.IPv6Subnet().Gateway})
+			}
+		})
+		for _, key := range keys {
+			if r.learned[network][key] != nil || r.queries[key] != nil {
+				continue
+			}
+			// The view has the flow of a next hop that is a port.
+			if addresses := r.readNetworkView(network); addresses.getFixedHolder(key.IP) == 0 && !addresses.ipv6.assigned[key.IPv6].IsFixed {
+				r.getQuery(key)
+				err = errors.Join(err, r.askForHolder(local, addresses, key, broadcastMAC))
+			}
+		}
+	}
+	return err
 }
 
 func (l *localView) addGateway(gateway entry.LocalGateway) {

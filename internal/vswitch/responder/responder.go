@@ -108,7 +108,7 @@ func (r *Responder) Tick() error {
 	if r.tickCount%repairInterval == 0 && r.mayNeedLearned(local) {
 		err = r.repairLearned()
 	}
-	return errors.Join(err, r.forgetFormerSegments(local), r.refreshLearned(local), r.probeOwnIPs(local), r.probeUnknownHolders(local), r.announcePlacements(local, true), r.tickIPv6(local))
+	return errors.Join(err, r.forgetFormerSegments(local), r.refreshLearned(local), r.resolveDefaultNextHops(local), r.probeOwnIPs(local), r.probeUnknownHolders(local), r.announcePlacements(local, true), r.tickIPv6(local))
 }
 
 // HandlePacket returns only errors of the switch. It ignores a malformed packet.
