@@ -20,3 +20,11 @@ The costs:
 | UDP flood, userspace datapath | 800 kbit/s, burst 600 kbit | 890 kbit | 908 to 916 kbit |
 | UDP flood, kernel datapath in QEMU | The same | 880 to 920 kbit | 898 to 945 kbit |
 | One TCP connection for 8 s, userspace datapath, one run | 10,000 kbit/s, default burst | 10,232 kbit/s of payload | 11,000 kbit/s with headers |
+
+## A reserve for control packets
+
+**Found by** an independent tester (a model), by reading. ARP was exempt from a limit, but neighbor discovery, DHCP and VRRP were not, so a guest at its limit could lose its neighbors, its lease or its virtual IP.
+
+From feature version 6 those packets skip the limit's meter, and all packets then pass a second one with 64 kbit/s more. Data cannot empty the second, and no protocol gains more than the reserve. Two simpler designs fail. A plain exemption lets a guest send its data as VRRP. A small packet meter of their own lets another tenant's solicitations make a guest spend it on the answers.
+
+`TestGuestAtItsBandwidthLimitKeepsItsLeaseAndItsNeighbors` runs on both datapaths. For each limited direction the cost is four more flows, and for its packets two more lookups and a second meter. There are 12 static flows.

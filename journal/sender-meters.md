@@ -26,6 +26,6 @@ At every feature version, a candidate's agent now resolves the default next hops
 | A meter for the sender's unanswered packets | It would limit one-way UDP and the rate of connections. |
 | The sender adds a metered copy, and only copies may reach the agent | Every packet through a gateway pays for a clone and a meter. |
 
-**Tests.** The check, whose last subtest is expected to fail, `TestFramesShowTheMetersThatFeatureVersion5Lacks`, `TestCandidateResolvesTheDefaultNextHopsWithoutAPacket`, and on both datapaths `TestStreamToAnUnusedAddressUsesNoOtherMeterOfItsGateway` and `TestNeighborMessagesOfOnePortCannotExhaustTheSharedMeters`.
+**Tests.** The check, `TestPacketsForAGatewaysAgentPassTheirPortsMeterFirst`, which is expected to fail, `TestFramesShowTheMetersThatFeatureVersion5Lacks`, `TestCandidateResolvesTheDefaultNextHopsWithoutAPacket`, and on both datapaths `TestStreamToAnUnusedAddressUsesNoOtherMeterOfItsGateway` and `TestNeighborMessagesOfOnePortCannotExhaustTheSharedMeters`.
 
 **Cost.** 12 static flows, one for each local port with IPv6, one for each in a provider network, and three for each local gateway. No data packet gains a lookup or a pass. A solicitation gains a pass, and a provider port sends at most 50 a second. A gateway has three meters instead of one, so a hypervisor reaches that defect with about 310 gateways instead of 940.

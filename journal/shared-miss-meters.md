@@ -22,4 +22,10 @@ The first is the commit "pacing: make a rule urgent while the miss meter of one 
 | A deleted port stops its stream: median, ms | 46, 41, 50 | 599, 574, 584 |
 | A deleted rule stops its stream: maximum, ms | 30, 34, 31 | 668, 897, 527 |
 
-The unused rules spend the credit of their tenant, as in design B of [paced writes](paced-writes.md). One tenant's dropped stream would then delay another's revocations, which is worse than a lost packet that the guest repeats. The bug stays open, with `TestPortsOfTwoTenantsHaveSeparateMissMeters`.
+The unused rules spend the credit of their tenant, as in design B of [paced writes](paced-writes.md). One tenant's dropped stream would then delay another's revocations, which is worse than a lost packet that the guest repeats.
+
+## Fix
+
+At feature version 6 each local port has a meter and one flow in table 97. They belong to the view's table, so the agent's miss flows stay a fixed set, and keep only the packets of no port. Eleven static flows lead there from the miss tables, and name the point in a register. The meter is a property of the controller action, because an instruction would drop the packet whose copy it reports. `TestPortsOfTwoTenantsHaveSeparateMissMeters` passes. The measurement above was not repeated.
+
+A port's own dropped stream still empties its meter. With a third meter for each port, a host reaches the [defect of Open vSwitch 3.1](refused-and-changed-meters.md) with about 310 ports instead of 470. The port's meters for ARP or for the agent could not serve, because another tenant's denied stream would then stop its ARP or DHCP.

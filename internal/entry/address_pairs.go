@@ -44,15 +44,19 @@ type VirtualPrefix struct {
 	Prefix Prefix
 	// IsInProvider is set, from feature version 5, in a provider network.
 	IsInProvider bool
+	// Tenant is the network's, from feature version 6. It selects the meter of the agents' messages about the prefix.
+	Tenant uint32
 }
 
 // Encode returns the entry.
 func (p VirtualPrefix) Encode() Entry {
-	return newExtendedEntry(KindVirtualPrefix, p.Prefix.encode(), encodeBool(p.IsInProvider))
+	return newExtendedEntry(KindVirtualPrefix, p.Prefix.encode(), uint64(p.Tenant)<<1|encodeBool(p.IsInProvider))
 }
 
 // VirtualPrefix decodes an entry of KindVirtualPrefix.
-func (e Entry) VirtualPrefix() VirtualPrefix { return VirtualPrefix{decodePrefix(e.Key), e.Value == 1} }
+func (e Entry) VirtualPrefix() VirtualPrefix {
+	return VirtualPrefix{decodePrefix(e.Key), e.Value&1 == 1, uint32(e.Value >> 1)}
+}
 
 // AddressCandidate, in PartitionNetwork, says that the port with MAC may hold the addresses of its VirtualPrefix at Index.
 type AddressCandidate struct {

@@ -48,7 +48,7 @@ func TestEntriesRoundTripAtTheirLimits(t *testing.T) {
 	checkRoundTrip(t, KindGuestRoute, Entry.GuestRoute, GuestRoute{}, GuestRoute{Prefix{ip, 32}, ip, true, true})
 	checkRoundTrip(t, KindPortSecurity, Entry.PortSecurity, PortSecurity{MaxSlot, true, 0}, PortSecurity{MaxSlot, false, mac})
 	checkRoundTrip(t, KindPortAddressPair, Entry.PortAddressPair, PortAddressPair{}, PortAddressPair{MaxSlot, 255, Prefix{ip, 32}, mac})
-	checkRoundTrip(t, KindVirtualPrefix, Entry.VirtualPrefix, VirtualPrefix{}, VirtualPrefix{Prefix{ip, 32}, true})
+	checkRoundTrip(t, KindVirtualPrefix, Entry.VirtualPrefix, VirtualPrefix{}, VirtualPrefix{Prefix{ip, 32}, true, MaxNetwork})
 	checkRoundTrip(t, KindAddressCandidate, Entry.AddressCandidate, AddressCandidate{mac, 255, Prefix{ip, 32}, false}, AddressCandidate{mac, 0, Prefix{}, true})
 	checkRoundTrip(t, KindMigrationCopy, Entry.MigrationCopy, MigrationCopy{}, MigrationCopy{MACLocation{mac, ip, number}, true, true})
 	checkRoundTrip(t, KindPortMigration, Entry.PortMigration, PortMigration{MaxSlot, MaxNetwork, mac, true, false}, PortMigration{IsProvider: true})

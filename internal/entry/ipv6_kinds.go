@@ -187,18 +187,19 @@ func (e Entry) IPv6Source() IPv6Source {
 // IPv6VirtualPrefix, in PartitionNetwork, is VirtualPrefix for an IPv6 prefix.
 type IPv6VirtualPrefix struct {
 	Prefix IPv6Prefix
-	// Tenant is that of the network.
-	Tenant uint32
+	// Tenant is that of the network. With HasMeter, from feature version 6, it selects a meter.
+	Tenant   uint32
+	HasMeter bool
 }
 
 // Encode returns the entry.
 func (p IPv6VirtualPrefix) Encode() Entry {
-	return newWideEntry(KindIPv6VirtualPrefix, uint64(p.Prefix.Length), p.Prefix.IP, uint64(p.Tenant), IPv6{})
+	return newWideEntry(KindIPv6VirtualPrefix, uint64(p.Prefix.Length), p.Prefix.IP, encodeBool(p.HasMeter)<<32|uint64(p.Tenant), IPv6{})
 }
 
 // IPv6VirtualPrefix decodes an entry of KindIPv6VirtualPrefix.
 func (e Entry) IPv6VirtualPrefix() IPv6VirtualPrefix {
-	return IPv6VirtualPrefix{e.getKeyPrefix(), uint32(e.Value)}
+	return IPv6VirtualPrefix{e.getKeyPrefix(), uint32(e.Value), e.Value>>32 == 1}
 }
 
 // IPv6Candidate, in PartitionNetwork, is AddressCandidate for an IPv6 prefix.

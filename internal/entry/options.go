@@ -44,6 +44,12 @@ const (
 	OptionUnparsedDropped PipelineOptions = 1 << 34
 	// OptionSendersMetered meters a port's neighbor messages and RARP as its ARP, and gives a gateway three meters. It requires OptionIPv6 and OptionGateways.
 	OptionSendersMetered PipelineOptions = 1 << 35
+	// OptionControlReserved lets neighbor discovery, DHCP and VRRP pass a bandwidth limit that other packets have exhausted.
+	OptionControlReserved PipelineOptions = 1 << 36
+	// OptionAnnouncementsMeteredByTenant adds the static flows for the meters that a VirtualPrefix or an IPv6VirtualPrefix names. It requires OptionIPv6.
+	OptionAnnouncementsMeteredByTenant PipelineOptions = 1 << 37
+	// OptionMissesMeteredByPort gives each local port its own meter for the packets that the agent's miss flows report.
+	OptionMissesMeteredByPort PipelineOptions = 1 << 38
 )
 
 // Version5Options are those of every view at feature version 5. They must not change.
@@ -59,7 +65,8 @@ const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOver
 	OptionPeerOwnersCarried
 
 // Version6Options are those of every view at feature version 6. They must not change once that is released.
-const Version6Options = Version5Options | OptionIPv6PeersChecked | OptionUnparsedDropped | OptionSendersMetered
+const Version6Options = Version5Options | OptionIPv6PeersChecked | OptionUnparsedDropped | OptionSendersMetered |
+	OptionControlReserved | OptionAnnouncementsMeteredByTenant | OptionMissesMeteredByPort
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

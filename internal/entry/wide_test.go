@@ -30,7 +30,7 @@ func TestEscapedAndWideEntriesRoundTrip(t *testing.T) {
 	checkRoundTrip(t, KindIPv6Member, Entry.IPv6Member, IPv6Member{}, IPv6Member{maxIPv6, MaxNetwork, MaxGroupIndex, true, false, 0}, IPv6Member{maxIPv6, MaxNetwork, MaxGroupIndex, true, true, MaxNetwork})
 	checkRoundTrip(t, KindIPv6Port, Entry.IPv6Port, IPv6Port{}, IPv6Port{MaxSlot, macMask, true, false, MaxNetwork}, IPv6Port{IsForeign: true})
 	checkRoundTrip(t, KindIPv6Source, Entry.IPv6Source, IPv6Source{}, IPv6Source{MaxSlot, 512, host, macMask, true, false}, IPv6Source{SelectsMAC: true})
-	checkRoundTrip(t, KindIPv6VirtualPrefix, Entry.IPv6VirtualPrefix, IPv6VirtualPrefix{}, IPv6VirtualPrefix{host, MaxNetwork})
+	checkRoundTrip(t, KindIPv6VirtualPrefix, Entry.IPv6VirtualPrefix, IPv6VirtualPrefix{}, IPv6VirtualPrefix{host, MaxNetwork, true})
 	checkRoundTrip(t, KindIPv6Link, Entry.IPv6Link, IPv6Link{}, IPv6Link{65535, true})
 	checkRoundTrip(t, KindIPv6Candidate, Entry.IPv6Candidate, IPv6Candidate{}, IPv6Candidate{macMask, 255, host, true})
 	checkRoundTrip(t, KindIPv6Subnet, Entry.IPv6Subnet, IPv6Subnet{}, IPv6Subnet{host, ModeStatefulDHCPv6, DHCPServer{1<<32 - 1, 65535}, IPv6{1, 2}, true})

@@ -65,7 +65,7 @@ var features = []*feature{
 	&metadataFeature, &portLimitFeature, &sharingFeature,
 	&gatewaySourceFeature, &detachedCIDRFeature, &ipv6MetadataFeature,
 	&linkLocalAliasFeature,
-	&ipv6PeerFeature, &unparsedFeature, &senderMeterFeature,
+	&ipv6PeerFeature, &unparsedFeature, &senderMeterFeature, &controlReserveFeature, &tenantMeterFeature, &portMissFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

@@ -123,10 +123,14 @@ var addressPairFeature = feature{
 		entry.KindVirtualPrefix: {
 			func(record entry.Record) flowList {
 				network, virtual := uint64(record.Partition.Number()), record.VirtualPrefix()
-				if ip := uint64(virtual.Prefix.IP); virtual.IsInProvider && virtual.Prefix.Length == 32 {
-					return flowList{newFlow(shapeProviderVirtualARP, network, ip, 0), newFlow(shapeProviderVirtualAddress, network, ip, 0)}
+				var meter Flow
+				if virtual.Tenant != 0 {
+					meter = newFlow(shapeTenantMeter, network, packPrefix(virtual.Prefix), uint64(virtual.Tenant))
 				}
-				return flowList{newFlow(shapeVirtualPrefix, network, packPrefix(virtual.Prefix), 0)}
+				if ip := uint64(virtual.Prefix.IP); virtual.IsInProvider && virtual.Prefix.Length == 32 {
+					return flowList{newFlow(shapeProviderVirtualARP, network, ip, 0), newFlow(shapeProviderVirtualAddress, network, ip, 0), meter}
+				}
+				return flowList{newFlow(shapeVirtualPrefix, network, packPrefix(virtual.Prefix), 0), meter}
 			},
 			func(record entry.Record, names Names) string {
 				return fmt.Sprintf("%s: ports may announce addresses of %s", names.Network(record.Partition.Number()), record.VirtualPrefix().Prefix)

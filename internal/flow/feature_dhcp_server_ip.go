@@ -6,7 +6,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-const dhcpClientPort = 68
+const dhcpClientPort, dhcpv6ClientPort, dhcpv6ServerPort = 68, 546, 547
 
 // dhcpServerIPFeature passes only broadcasts, and a client's messages to the server's IP, to the agent.
 // Other packets for UDP port 67, such as those between a relay agent and a server in a guest, follow the rules.

@@ -101,6 +101,7 @@ const (
 	shapeIPv6OnLinkPeer
 	shapeIPv6GatewayPort
 	shapeIPv6ProviderMember
+	shapeIPv6TenantMeter
 )
 
 // The requests for IPv6 packets.

@@ -168,12 +168,16 @@ var ipv6DiscoveryFeature = feature{
 			},
 		},
 		entry.KindIPv6VirtualPrefix: {
-			func(record entry.Record) flowList {
-				virtual := record.IPv6VirtualPrefix()
+			func(record entry.Record) (flows flowList) {
+				network, virtual := uint64(record.Partition.Number()), record.IPv6VirtualPrefix()
+				if virtual.HasMeter {
+					flows[1] = newWideFlow(shapeIPv6TenantMeter, network, uint64(virtual.Prefix.Length), virtual.Prefix.IP, uint64(virtual.Tenant), entry.IPv6{})
+				}
 				if virtual.Prefix.Length < 128 {
 					virtual.Tenant = 0
 				}
-				return flowList{newWideFlow(shapeIPv6Virtual, uint64(record.Partition.Number()), uint64(virtual.Prefix.Length), virtual.Prefix.IP, uint64(virtual.Tenant), entry.IPv6{})}
+				flows[0] = newWideFlow(shapeIPv6Virtual, network, uint64(virtual.Prefix.Length), virtual.Prefix.IP, uint64(virtual.Tenant), entry.IPv6{})
+				return flows
 			},
 			func(record entry.Record, names Names) string {
 				return fmt.Sprintf("%s: ports may announce addresses of %s", names.Network(record.Partition.Number()), record.IPv6VirtualPrefix().Prefix)

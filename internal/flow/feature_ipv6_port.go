@@ -56,7 +56,7 @@ var ipv6PortFeature = feature{
 
 		// A guest may have any link-local address, or none yet. The agent answers it all the same.
 		newIPv6Rule(TableIPv6Sender, priorityService, matchDiscovery(ICMPv6RouterSolicitation), newRequest(RequestIPv6Configuration)...),
-		newIPv6Rule(TableIPv6Sender, priorityService, matchIPv6Prefix(FieldDestinationIPv6, allDHCPServers.AsPrefix(), matchUDP, matchExact(FieldUDPDestination, 547)),
+		newIPv6Rule(TableIPv6Sender, priorityService, matchIPv6Prefix(FieldDestinationIPv6, allDHCPServers.AsPrefix(), matchUDP, matchExact(FieldUDPDestination, dhcpv6ServerPort)),
 			newRequest(RequestIPv6Configuration)...),
 		newIPv6Rule(TableIPv6Sender, priorityService, matchIPv6Prefix(FieldSourceIPv6, entry.LinkLocalRange, matchDiscovery(ICMPv6NeighborSolicitation, matchUnverifiedSource)...),
 			newRequest(RequestIPv6Solicitation)...),

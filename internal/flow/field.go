@@ -78,6 +78,7 @@ const (
 	fieldDelivering
 	fieldMetered
 	fieldSenderMetered
+	fieldMissPoint
 
 	// FieldCount is the number of fields.
 	FieldCount
@@ -182,6 +183,7 @@ var fields = [FieldCount]fieldDeclaration{
 	fieldDelivering:    {parent: registerFlags, offset: 24, width: 4},
 	fieldMetered:       {parent: registerFlags, offset: 28, width: 2},
 	fieldSenderMetered: {parent: registerFlags, offset: 30, width: 1},
+	fieldMissPoint:     {parent: RegisterRouted, offset: 8, width: 4},
 }
 
 // Values of FieldEthType, FieldVLAN, FieldARPOperation, FieldFragment, FieldProtocol and FieldICMPType.

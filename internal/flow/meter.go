@@ -2,6 +2,7 @@ package flow
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -19,13 +20,19 @@ func (m Meter) appendWire(buffer []byte) []byte {
 
 // The ID of a port's meter is its slot plus one of these. A gateway uses the second for its own address, and the third for its unresolved next hops.
 const (
-	meterBaseAgent     = 0
-	meterBaseARP       = 100000
-	meterBaseBroadcast = 200000
-	meterBaseMetadata  = 300000
-	meterBaseEgress    = 400000
-	meterBaseIngress   = 500000
+	meterBaseAgent        = 0
+	meterBaseARP          = 100000
+	meterBaseBroadcast    = 200000
+	meterBaseMetadata     = 300000
+	meterBaseEgress       = 400000
+	meterBaseIngress      = 500000
+	meterBaseEgressTotal  = 600000
+	meterBaseIngressTotal = 700000
+	meterBaseMiss         = 800000
 )
+
+// meterBaseTenant precedes the meters of tenantMeterFeature.
+const meterBaseTenant = 1000000
 
 // firstMissMeter starts the meters of the flows of a MissPoint.
 const firstMissMeter = 900001
@@ -33,7 +40,7 @@ const firstMissMeter = 900001
 // TunnelMissMeter is that of the packets from the tunnel that no local port takes. Its burst covers a stream during a revalidation.
 var TunnelMissMeter = Meter{firstMissMeter - 1}
 
-// MissMeterCount is a power of two. The ports whose slots are equal modulo it share a meter.
+// MissMeterCount is a power of two. The slots that are equal modulo it share a meter, unless they have one of portMissFeature.
 const MissMeterCount = 64
 
 // GetMissMeter returns the meter for the packets of the port in slot that a MissPoint reports.
@@ -41,7 +48,7 @@ func GetMissMeter(slot uint16) Meter { return Meter{firstMissMeter + uint32(slot
 
 // ListPortMeters returns the meters that the flows of the port in slot can use.
 func ListPortMeters(slot uint16) (meters []Meter) {
-	for _, base := range [...]uint32{meterBaseAgent, meterBaseARP, meterBaseBroadcast, meterBaseMetadata, meterBaseEgress, meterBaseIngress} {
+	for base := uint32(meterBaseAgent); base <= meterBaseMiss; base += meterBaseARP {
 		meters = append(meters, Meter{base + uint32(slot)})
 	}
 	return meters
@@ -50,14 +57,23 @@ func ListPortMeters(slot uint16) (meters []Meter) {
 // IsReserved reports whether a flow of this package can use the meter.
 func (m Meter) IsReserved() bool {
 	slot := m.ID % meterBaseARP
-	return m.ID <= entry.MaxSlot+SharedMeterCount || m.ID <= meterBaseIngress+entry.MaxSlot && slot >= 1 && slot <= entry.MaxSlot
+	return m.ID <= entry.MaxSlot+SharedMeterCount || m.ID <= meterBaseMiss+entry.MaxSlot && slot >= 1 && slot <= entry.MaxSlot || m.BelongsToTenant()
+}
+
+// BelongsToTenant reports whether any number of flows can share the meter, which no slot releases.
+func (m Meter) BelongsToTenant() bool {
+	return m.ID > meterBaseTenant && m.ID <= meterBaseTenant+entry.MaxNetwork
 }
 
 // LimitsBandwidth reports whether the meter counts kilobits instead of packets.
-func (m Meter) LimitsBandwidth() bool { return m.ID > meterBaseEgress && m.IsReserved() }
+func (m Meter) LimitsBandwidth() bool {
+	return m.ID > meterBaseEgress && m.ID < meterBaseMiss && m.IsReserved()
+}
 
 // HasMeters reports whether a flow of the table can use a meter.
-func (t Table) HasMeters() bool { return t == TableAgent || t == TablePortSecurity || t == TableOutput }
+func (t Table) HasMeters() bool {
+	return slices.Contains([]Table{TableAgent, TablePortSecurity, TableOutput, TableDataLimit, TableTotalLimit, TablePortMiss}, t)
+}
 
 // Bandwidth follows a Meter that LimitsBandwidth, and states its configuration. It does nothing (NXAST_NOTE).
 type Bandwidth struct{ Kbps, BurstKbit uint32 }
@@ -79,8 +95,11 @@ type MeterConfig struct {
 	Bandwidth
 }
 
-// DecodeMeterConfig is DecodeMeter with the Bandwidth that follows.
+// DecodeMeterConfig is DecodeMeter with the Bandwidth that follows. It also finds the meter of a Report.
 func DecodeMeterConfig(instructions []byte) (config MeterConfig, found bool) {
+	if report, isReport := decodeReport(instructions); isReport {
+		return MeterConfig{Meter: report.Meter}, true
+	}
 	if config.Meter, found = DecodeMeter(instructions); config.LimitsBandwidth() {
 		if actions := DecodeInstructions(instructions); len(actions) > 1 {
 			config.Bandwidth, _ = actions[1].(Bandwidth)
@@ -96,7 +115,9 @@ func (m MeterConfig) GetLimit() (rate, burst uint32) {
 		return m.Kbps, m.BurstKbit
 	case m.Meter == TunnelMissMeter:
 		return 50, 1000
-	case m.ID >= firstMissMeter:
+	case m.BelongsToTenant():
+		return 500, 500
+	case m.ID > meterBaseMiss:
 		return 50, 100
 	case m.ID > meterBaseMetadata:
 		return 2000, 2000

@@ -16,6 +16,9 @@ type MissPoint struct {
 // IsCopy reports whether the point drops no packet, and only reports a copy.
 func (p MissPoint) IsCopy() bool { return p.Table == TableOwnerCheck }
 
+// HasSlot reports whether a packet at the point can belong to a local port.
+func (p MissPoint) HasSlot() bool { return p.Table != TableLocalSwitch }
+
 const sourceOwnerMask = destinationOwnerMask << ownerWidth
 
 // MissPriority is above the flow that drops, and below each other flow that can match at a MissPoint.

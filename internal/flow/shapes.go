@@ -161,6 +161,14 @@ const (
 	shapeGatewayARPMeter
 	shapeGatewayResolveMeter
 	shapeGatewayIPv6ResolveMeter
+	shapeEgressEntrance
+	shapeEgressData
+	shapeEgressTotal
+	shapeIngressEntrance
+	shapeIngressData
+	shapeIngressTotal
+	shapeTenantMeter
+	shapePortMiss
 )
 
 // The wide shapes are in feature_ipv6.go. Those from wideShapeLimit on are in unpacked_flags.go.

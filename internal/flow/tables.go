@@ -5,7 +5,7 @@ import "cmp"
 // Table is an OpenFlow table number.
 type Table uint8
 
-// The tables. All numbers but 0 and 1 have two digits, so that sorted text is in table order.
+// The tables. All numbers but 0, 1 and those from FirstMissTable on have two digits, so that sorted text is in table order.
 const (
 	TableClassify       Table = 0
 	TableTunnelSource   Table = 1
@@ -131,6 +131,9 @@ var tableDescriptions = map[Table]tableDescription{
 	TableGatewaySource:   {"gateway: source", "the source is outside the router's CIDRs, and the provider network does not trust its tenants by name"},
 
 	TableDetachedCIDR: {"detached CIDR", "the source is in a CIDR that overlaps another network of the router, and so reaches only that CIDR"},
+	TableDataLimit:    {"bandwidth limit: data", "the port has no limit"},
+	TableTotalLimit:   {"bandwidth limit: total", "the port has no limit"},
+	TablePortMiss:     {"port miss", "the packet belongs to no local port"},
 }
 
 // Name returns the table's purpose in a few words.
@@ -140,6 +143,9 @@ func (t Table) Name() string { return t.describe().name }
 func (t Table) DropReason() string { return t.describe().dropReason }
 
 func (t Table) describe() tableDescription {
+	if t >= FirstMissTable {
+		return tableDescription{"miss report", "the packet has been reported to the agent"}
+	}
 	return cmp.Or(tableDescriptions[t], ipv6TableDescriptions[t])
 }
 

@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/pipeline"
+	"github.com/nalora-cloud/holdfast/internal/trace"
 )
 
 func isDisjoint(a, b []flow.Match) bool {
@@ -29,7 +31,7 @@ func findShadowedRules(rules []flow.Rule, point flow.MissPoint) []flow.Rule {
 
 // A miss flow hides the flows of a lower priority, and Open vSwitch chooses freely between two of the same.
 func TestMissFlowsTakeOnlyPacketsThatAreDropped(t *testing.T) {
-	for _, featureVersion := range []uint32{intent.FeatureVersion3, intent.FeatureVersion4, intent.FeatureVersion5} {
+	for _, featureVersion := range []uint32{intent.FeatureVersion3, intent.FeatureVersion4, intent.FeatureVersion5, intent.FeatureVersion6} {
 		var rules []flow.Rule
 		for _, current := range pipeline.New().Compile(slices.Values(computeGoldenView(t, featureVersion))) {
 			rules = append(rules, current.Expand())
@@ -59,4 +61,27 @@ func TestMissFlowsTakeOnlyPacketsThatAreDropped(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A stream of dropped packets empties a meter, which then drops the packet that would make a flow urgent.
+func TestPortsOfTwoTenantsHaveSeparateMissMeters(t *testing.T) {
+	first, second := newPort(0, 1, 1, "10.0.1.10"), newPort(0, 1+flow.MissMeterCount, 3, "10.0.1.10")
+	topology := newTopology(first, second)
+	topology.featureVersion = intent.FeatureVersion5
+	device := trace.NewSwitch(compileWithOptions(topology.getRecords(0), entry.Version6Options))
+	device.SetLearnedRules([]flow.Rule{flow.MissPoints[0].NewRule(flow.FirstMissTable)})
+	var meters []flow.Meter
+	device.ObserveAction = func(action flow.Action, _ trace.Packet, fields flow.Values) {
+		if report, isReport := action.(flow.Report); isReport {
+			point, _ := fields.TakeMissPoint(flow.TablePortMiss)
+			require.Equal(t, flow.TableGroups, point.Table)
+			require.Zero(t, fields[flow.RegisterRouted], "a replay restores this register")
+			meters = append(meters, report.Meter)
+		}
+	}
+	for _, sender := range []*port{first, second} {
+		device.Receive(uint32(sender.slot), newRoutedPacket(sender, parseIP("10.0.2.10")))
+	}
+	require.Len(t, meters, 2)
+	require.NotEqual(t, meters[0], meters[1], "both ports share a meter")
 }

@@ -1,7 +1,6 @@
 package pipeline_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +8,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/intent"
-	"github.com/nalora-cloud/holdfast/internal/pipeline"
 	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/trace"
 )
@@ -53,26 +51,5 @@ func TestCutUDPConnectionCanBeOpenedTheOtherWay(t *testing.T) {
 		client, server := newPort(0, 1, 1, "10.0.1.10", open), newPort(1, 1, 1, "10.0.1.50", open)
 		result, _ := f.sendPacket(server, cutConnection(f, client, server).NewReply())
 		require.Equal(t, trace.Delivered, result.Verdict, "the rules admit the packet as a new connection")
-	})
-}
-
-// Ten ports, each within its own meter, reach the rate of the meter that their announcements pass on another hypervisor.
-func TestAnnouncementsOfTwoTenantsHaveSeparateMeters(t *testing.T) {
-	knownbug.ExpectFailure(t, "both tenants share a meter", func(t *testing.T) {
-		topology := newTopology(newPort(1, 1, 1, "10.0.1.10", open), newPort(1, 2, 3, "10.0.1.10", foreign))
-		topology.featureVersion = intent.FeatureVersion2
-		records := topology.getRecords(1)
-		for index, record := range records {
-			if record.Kind() == entry.KindHost {
-				records[index].Entry = entry.Host{TunnelIP: getTunnelIP(1), HasServices: true, HasVersion4Flows: true}.Encode()
-			}
-		}
-		device, ip := trace.NewSwitch(pipeline.New().Compile(slices.Values(records))), parseIP("10.0.1.100")
-		getMeter := func(network uint32) flow.Meter {
-			result := device.ReceiveFromTunnel(trace.Tunnel{SourceIP: getTunnelIP(0), TunnelIP: getTunnelIP(1), VNI: network}, trace.NewARPRequest(getMAC(ip), ip, ip))
-			require.Equal(t, trace.Requested, result.Verdict)
-			return result.Steps[len(result.Steps)-1].Flow.Expand().Actions[0].(flow.Meter)
-		}
-		require.NotEqual(t, getMeter(1), getMeter(3), "both tenants share a meter")
 	})
 }

@@ -62,7 +62,7 @@ func (c *derivation) addIPv6Port(network entry.PartitionID, port *intent.Port) {
 	}
 	isScoped := port.IsInProvider && c.featureVersion >= intent.FeatureVersion6
 	for index, prefix := range port.ListIPv6VirtualPrefixes() {
-		c.addEntry(network, entry.IPv6VirtualPrefix{Prefix: prefix, Tenant: cmp.Or(port.NetworkTenant, port.Tenant)}.Encode())
+		c.addEntry(network, entry.IPv6VirtualPrefix{Prefix: prefix, Tenant: cmp.Or(port.NetworkTenant, port.Tenant), HasMeter: c.featureVersion >= intent.FeatureVersion6}.Encode())
 		c.addEntry(network, entry.IPv6Candidate{MAC: port.MAC, Index: uint8(index), Prefix: prefix, IsInProvider: isScoped}.Encode())
 	}
 	memberIPs := port.ListIPv6MemberIPs()

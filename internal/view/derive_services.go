@@ -106,7 +106,11 @@ func (c *derivation) addSubnetEntries(partition entry.PartitionID, network *inte
 func (c *derivation) addExtendedEntries(port *intent.Port) {
 	network := entry.NewPartitionID(entry.PartitionNetwork, port.Network)
 	for index, prefix := range port.ListVirtualPrefixes() {
-		c.addEntry(network, entry.VirtualPrefix{Prefix: prefix, IsInProvider: port.IsInProvider && c.omitsPublicAddresses()}.Encode())
+		virtual := entry.VirtualPrefix{Prefix: prefix, IsInProvider: port.IsInProvider && c.omitsPublicAddresses()}
+		if c.featureVersion >= intent.FeatureVersion6 {
+			virtual.Tenant = cmp.Or(port.NetworkTenant, port.Tenant)
+		}
+		c.addEntry(network, virtual.Encode())
 		c.addEntry(network, entry.AddressCandidate{MAC: port.MAC, Index: uint8(index), Prefix: prefix, IsInProvider: port.IsInProvider}.Encode())
 	}
 	if port.Target.Hypervisor == 0 {

@@ -272,15 +272,19 @@ func emitPortEntries(port *intent.Port, id entry.PartitionID, featureVersion uin
 			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.TunnelIP, Tag: port.NetworkTag}}.Encode())
 			emit(entry.MigrationCopy{MACLocation: entry.MACLocation{MAC: port.MAC, TunnelIP: port.Target.TunnelIP, Tag: port.NetworkTag}, IsTarget: true}.Encode())
 		}
+		var meterTenant uint32
+		if featureVersion >= intent.FeatureVersion6 {
+			meterTenant = cmp.Or(port.NetworkTenant, port.Tenant)
+		}
 		if port.IsSecurityDisabled {
-			emit(entry.VirtualPrefix{}.Encode())
+			emit(entry.VirtualPrefix{Tenant: meterTenant}.Encode())
 		}
 		if port.IsInProvider && len(port.ListVirtualPrefixes()) > 0 {
 			emit(entry.AddressCandidate{MAC: port.MAC, IsInProvider: true}.Encode())
 		}
 		for _, pair := range port.Pairs {
 			if pair.Prefix.Length != 32 || !slices.Contains(port.IPs, pair.Prefix.IP) {
-				emit(entry.VirtualPrefix{Prefix: pair.Prefix, IsInProvider: isScoped}.Encode())
+				emit(entry.VirtualPrefix{Prefix: pair.Prefix, IsInProvider: isScoped, Tenant: meterTenant}.Encode())
 			}
 		}
 	case entry.PartitionLocalPorts:

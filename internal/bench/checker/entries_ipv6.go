@@ -110,11 +110,11 @@ func emitIPv6Port(port *intent.Port, id entry.PartitionID, featureVersion uint32
 		}
 		isCandidate := port.IsSecurityDisabled
 		if port.IsSecurityDisabled {
-			emit(entry.IPv6VirtualPrefix{Tenant: cmp.Or(port.NetworkTenant, port.Tenant)}.Encode())
+			emit(entry.IPv6VirtualPrefix{Tenant: cmp.Or(port.NetworkTenant, port.Tenant), HasMeter: featureVersion >= intent.FeatureVersion6}.Encode())
 		}
 		for _, pair := range pairs {
 			if pair.Prefix.Length != 128 || !slices.Contains(ownIPs, pair.Prefix.IP) {
-				emit(entry.IPv6VirtualPrefix{Prefix: pair.Prefix, Tenant: cmp.Or(port.NetworkTenant, port.Tenant)}.Encode())
+				emit(entry.IPv6VirtualPrefix{Prefix: pair.Prefix, Tenant: cmp.Or(port.NetworkTenant, port.Tenant), HasMeter: featureVersion >= intent.FeatureVersion6}.Encode())
 				isCandidate = true
 			}
 		}

@@ -210,10 +210,12 @@ func TestGuestFramesPassTheirPortsMeterFirst(t *testing.T) {
 			require.NotContains(t, slices.Concat(metersByPurpose[flow.RequestResolve], metersByPurpose[flow.RequestIPv6Resolve]), use.meter, example)
 		}
 	}
-	t.Run("also those for a gateway or above a remote MTU", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "one port can exhaust these meters", func(t *testing.T) {
-			require.Empty(t, unmetered, "one port can exhaust these meters")
-		})
+}
+
+func TestPacketsForAGatewaysAgentPassTheirPortsMeterFirst(t *testing.T) {
+	knownbug.ExpectFailure(t, "one port can exhaust these meters", func(t *testing.T) {
+		_, unmetered := traceSharedUses(t, intent.SupportedFeatureVersion)
+		require.Empty(t, unmetered, "one port can exhaust these meters")
 	})
 }
 
@@ -227,5 +229,31 @@ func TestFramesShowTheMetersThatFeatureVersion5Lacks(t *testing.T) {
 	}
 	for _, purpose := range []any{"multicast", flow.RequestGatewayARP, flow.RequestIPv6ProviderMessage, flow.RequestInboundError} {
 		require.Contains(t, purposes, purpose)
+	}
+}
+
+// Ten ports, each within its own meter, reach the rate of the meter that their announcements pass on another hypervisor.
+func TestAnnouncementsOfTwoTenantsHaveSeparateMeters(t *testing.T) {
+	w, ip := newOpenWorld(), entry.NewIP(virtualAddress)
+	w.networks["blue-1"].Cidrs, w.networks["blue-1"].Dhcp = w.networks["red-1"].Cidrs, nil
+	for _, network := range []string{"red-1", "blue-1"} {
+		w.addOpenPort(network, "10.0.1.10", 0).AllowedAddressPairs = []*holdfastv1.AddressPair{{Cidr: virtualAddress.String() + "/32"}}
+		w.addOpenPort(network, "10.0.1.11", 1)
+	}
+	advertisement := trace.NewIPPacket(flow.AgentMAC, flow.GetMulticastMAC(flow.AllNodes), trace.Tuple{SourceIPv6: flow.AgentIPv6, DestinationIPv6: flow.AllNodes, Protocol: flow.ProtocolICMPv6})
+	advertisement.ICMP, advertisement.TTL, advertisement.NeighborTarget = trace.NeighborAdvertisement, 255, entry.NewIPv6(mapAddress(virtualAddress))
+	solicitation := advertisement
+	solicitation.ICMP = trace.NeighborSolicitation
+	for _, message := range []trace.Packet{trace.NewARPRequest(flow.AgentMAC, ip, ip), trace.NewARPRequest(flow.AgentMAC, 0, ip), advertisement, solicitation} {
+		w.isIPv6 = message.IsIPv6()
+		s, meters := newTracedSite(t, w, intent.SupportedFeatureVersion), map[string][]hostMeter{}
+		for number, network := range s.networkIDs {
+			tunnel := trace.Tunnel{SourceIP: entry.NewIP(netip.MustParseAddr(getTunnelIP(0))), TunnelIP: entry.NewIP(netip.MustParseAddr(getTunnelIP(1))), VNI: number}
+			outputs := s.followPacket(1, nil, func(device *trace.Switch) { device.ReceiveFromTunnel(tunnel, message) })
+			require.Len(t, outputs, 1, "%s", message)
+			require.Len(t, outputs[0].meters, 1, "%s", message)
+			meters[network] = outputs[0].meters
+		}
+		require.NotEqual(t, meters["red-1"], meters["blue-1"], "both tenants share a meter for %s", message)
 	}
 }

@@ -89,6 +89,27 @@ func (l *link) recordMeteredFlows(change *tableChange) {
 	}
 }
 
+// deleteUnusedTenantMeters asks the switch about each that is not in used, because meteredFlows can be incomplete, and a deletion takes the meter's flows with it.
+func (l *link) deleteUnusedTenantMeters(existing map[flow.MeterConfig]bool, used []flow.MeterConfig) error {
+	candidates := maps.Clone(existing)
+	for _, meter := range used {
+		delete(candidates, meter)
+	}
+	for meter := range candidates {
+		if !meter.BelongsToTenant() {
+			continue
+		}
+		flowCount, err := l.CountMeterFlows(meter.Meter)
+		if err == nil && flowCount == 0 {
+			err = l.DeleteMeters([]flow.Meter{meter.Meter})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // repairMeters corrects the meters that are changed or missing. If a flow can then have
 // its meter again, it has the table synchronized. The caller holds mutex.
 func (s *Switch) repairMeters(link *link) error {
@@ -102,6 +123,9 @@ func (s *Switch) repairMeters(link *link) error {
 	used := listMeters(maps.Values(link.meteredFlows))
 	if link.hasMissFlows.Load() {
 		used = append(used, listMissMeters()...)
+	}
+	if err := link.deleteUnusedTenantMeters(isCorrect, used); err != nil {
+		return err
 	}
 	wrong := slices.DeleteFunc(used, func(meter flow.MeterConfig) bool { return isCorrect[meter] })
 	refused, err := link.AddMeters(wrong)

@@ -37,7 +37,7 @@ var getMissFlows = sync.OnceValues(func() (flows []openflow.Flow, digest tableDi
 	}
 	for index, point := range flow.MissPoints {
 		table := flow.FirstMissTable + flow.Table(index)
-		if point.Table == flow.TableLocalSwitch { // These packets have no slot yet.
+		if !point.HasSlot() {
 			flows = append(flows, openflow.EncodeMissRule(flow.Rule{Table: table}, flow.TunnelMissMeter))
 			continue
 		}
@@ -105,12 +105,16 @@ func (s *Switch) Misses() <-chan *vswitch.Miss { return s.misses }
 // reportMiss does not block.
 func (s *Switch) reportMiss(packet *openflow.PacketIn) {
 	const ethernetHeaderLength = 14
-	index := int(packet.Table - flow.FirstMissTable)
-	if s.GetRevalidationCost() == 0 || len(packet.Frame) < ethernetHeaderLength || index >= len(flow.MissPoints) {
+	if s.GetRevalidationCost() == 0 || len(packet.Frame) < ethernetHeaderLength {
+		return
+	}
+	fields := flow.NewMissValues(packet.Matches, packet.Frame)
+	point, found := fields.TakeMissPoint(packet.Table)
+	if !found {
 		return
 	}
 	select {
-	case s.misses <- &vswitch.Miss{Table: flow.MissPoints[index].Table, Fields: flow.NewMissValues(packet.Matches, packet.Frame), Frame: packet.Frame, Time: time.Now()}:
+	case s.misses <- &vswitch.Miss{Table: point.Table, Fields: fields, Frame: packet.Frame, Time: time.Now()}:
 	default: // The packet's flow waits for the next batch.
 	}
 }

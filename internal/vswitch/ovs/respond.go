@@ -56,7 +56,7 @@ func (s *Switch) respondContinuously(ctx context.Context) {
 func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 	packets := make(chan responder.Packet, packetQueueLength)
 	connection, err := openflow.DialForPackets(ctx, s.getManagementSocket(), requestTimeout, func(packet *openflow.PacketIn) {
-		if packet.Cookie == openflow.MissCookie {
+		if packet.Cookie == openflow.MissCookie || packet.Table == flow.TablePortMiss {
 			s.reportMiss(packet)
 			return
 		}

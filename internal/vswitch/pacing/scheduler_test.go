@@ -11,7 +11,6 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/pacing"
 )
@@ -270,13 +269,6 @@ func TestPacketThatLacksAPendingFlowGetsIt(t *testing.T) {
 			require.Equal(t, []*vswitch.Miss{first, cached}, f.replays)
 		})
 	}
-}
-
-// A stream of dropped packets empties the meter, which then drops the packet that would make a flow urgent.
-func TestPortsOfTwoTenantsHaveSeparateMissMeters(t *testing.T) {
-	knownbug.ExpectFailure(t, "both ports share a meter", func(t *testing.T) {
-		require.NotEqual(t, flow.GetMissMeter(1), flow.GetMissMeter(65), "both ports share a meter")
-	})
 }
 
 func TestConnectionGetsOnlyTheOwnerThatPrecededItsPacket(t *testing.T) {

@@ -31,8 +31,13 @@ func NewConvertedSampleTable() []flow.Flow {
 			flow.NewIPv6Route(1, entry.IPv6Route{Destination: entry.IPv6Prefix{IP: entry.IPv6{High: ip.High}, Length: 65}, Connected: true, Network: 1}))
 	}
 	flows = flow.GetRevision(entry.Version6Options).Convert(append(flows, newIPv6Samples()...), len(flows))
+	for _, isIngress := range []bool{false, true} {
+		limit := entry.PortBandwidth{Slot: entry.MaxSlot, IsIngress: isIngress, Kbps: 800, BurstKbit: 600}
+		flows = flow.GetRevision(entry.Version6Options).Convert(flow.AppendDeclared(flows, entry.Record{Entry: limit.Encode()}), len(flows))
+	}
 	subnet := entry.Prefix{IP: 0xc6336400, Length: 24}
 	for index, declared := range []interface{ Encode() entry.Entry }{
+		entry.VirtualPrefix{Prefix: subnet, Tenant: entry.MaxNetwork}, entry.IPv6VirtualPrefix{Tenant: 1, HasMeter: true},
 		entry.NetworkMTU{MTU: 1450}, entry.NetworkMTU{MTU: 65535, IsProvider: true},
 		entry.SubnetRoute{Subnet: subnet, GuestRoute: entry.GuestRoute{NextHop: 1, IsProvider: true}},
 		entry.SubnetRoute{Subnet: subnet, GuestRoute: entry.GuestRoute{Destination: subnet, NextHop: 1, IsProvider: true}},

@@ -26,7 +26,7 @@ func (f Flow) getActions() []byte {
 func (f Flow) AddMarker(bit uint8) (marked Flow, isMarked bool) {
 	const subtypeOffset, subtypeConjunction = 8, 34
 	actions := f.getActions()
-	if actions == nil && len(f.Instructions) > 0 || len(actions) > subtypeOffset && wire.Uint32(actions[4:]) == experimenterNicira && wire.Uint16(actions[subtypeOffset:]) == subtypeConjunction {
+	if _, hasMeter := f.GetMeter(); hasMeter || actions == nil && len(f.Instructions) > 0 || len(actions) > subtypeOffset && wire.Uint32(actions[4:]) == experimenterNicira && wire.Uint16(actions[subtypeOffset:]) == subtypeConjunction {
 		return f, false
 	}
 	f.Instructions = newApplyActions(newMarker(bit), actions)

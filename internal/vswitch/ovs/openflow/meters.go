@@ -12,13 +12,16 @@ import (
 )
 
 const (
-	typeMeterMod           = 29
-	multipartMeterConfig   = 10
-	multipartMeterFeatures = 11
+	typeMeterMod             = 29
+	multipartMeterStatistics = 9
+	multipartMeterConfig     = 10
+	multipartMeterFeatures   = 11
 
 	meterAdd    = 0
 	meterModify = 1
 	meterDelete = 2
+
+	allMeters = 0xffffffff
 )
 
 // GetMeter returns the meter that f uses.
@@ -26,9 +29,13 @@ func (f Flow) GetMeter() (meter flow.MeterConfig, found bool) {
 	return flow.DecodeMeterConfig(f.Instructions)
 }
 
-// RemoveMeter returns f without its meter, which it must have.
+// RemoveMeter returns f without its meter, which it must have. A flow that starts with a flow.Report loses all its actions.
 func (f Flow) RemoveMeter() Flow {
-	f.Instructions = f.Instructions[8:]
+	if _, isInstruction := flow.DecodeMeter(f.Instructions); isInstruction {
+		f.Instructions = f.Instructions[instructionHeaderLength:]
+	} else {
+		f.Instructions = nil
+	}
 	return f
 }
 
@@ -76,7 +83,7 @@ func appendMeterConfig(buffer []byte, meter flow.MeterConfig) []byte {
 
 // ListMeters returns all meters, and whether each has the configuration that AddMeters gives it.
 func (c *Connection) ListMeters() (isCorrect map[flow.MeterConfig]bool, err error) {
-	const allMeters, minLength, rateOffset = 0xffffffff, 8, 12
+	const minLength, rateOffset = 8, 12
 	replies, err := c.call(typeMultipartRequest, wire.AppendUint64(newMultipartHeader(multipartMeterConfig), allMeters<<32))
 	isCorrect = map[flow.MeterConfig]bool{}
 	for _, body := range replies {
@@ -114,6 +121,19 @@ func ListMetersWithoutOpenFlow14(ctx context.Context, path string, timeout time.
 	}
 	defer c.Close()
 	return c.ListMeters()
+}
+
+// CountMeterFlows returns the number of flows whose instructions use meter, which must exist.
+func (c *Connection) CountMeterFlows(meter flow.Meter) (uint32, error) {
+	const flowCountOffset = 12
+	replies, err := c.call(typeMultipartRequest, wire.AppendUint64(newMultipartHeader(multipartMeterStatistics), uint64(meter.ID)<<32))
+	if err != nil {
+		return 0, err
+	}
+	if len(replies[0]) < flowCountOffset+4 {
+		return 0, errTruncated
+	}
+	return wire.Uint32(replies[0][flowCountOffset:]), nil
 }
 
 // DeleteMeters also deletes the flows that use the meters. A meter need not exist.

@@ -10,16 +10,14 @@ import (
 const MissCookie = 0x484d << 48 // "HM"
 
 // EncodeMissRule returns a flow that sends the packets of rule to the agent, as far as meter admits them.
-// The meter belongs to the action (NXAST_CONTROLLER2), so it has no effect on the actions of a calling flow.
 func EncodeMissRule(rule flow.Rule, meter flow.Meter) Flow {
-	const subtypeController2, propertyMeterID, propertyLength = 37, 5, 8
-	action := wire.AppendUint64(newNiciraAction(subtypeController2), propertyMeterID<<48|propertyLength<<32|uint64(meter.ID))
+	rule.Actions = []flow.Action{flow.Report{Meter: meter}}
 	encoded := EncodeRule(rule)
-	encoded.Cookie, encoded.Instructions = MissCookie, newApplyActions(action)
+	encoded.Cookie = MissCookie
 	return encoded
 }
 
-// niciraActionLength is that of both actions that this package encodes itself.
+// niciraActionLength is that of the action that this package encodes itself.
 const niciraActionLength = 24
 
 // newNiciraAction returns the first 16 bytes of an action.
