@@ -166,6 +166,9 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A guest drove the BFD session of its interface mark](guest-drives-interface-mark.md)
 - [A Neutron worker kept its lease without progress](neutron-lease-without-progress.md)
 - [One Neutron resource stopped the writes of all projects](neutron-one-resource-stops-all.md)
+- [IPv6 lacked guards that IPv4 has](ipv6-guards.md)
+- [Guests reached shared meters before their own](sender-meters.md)
+- [One tenant's announcements could hide the move of another's virtual IP](tenant-meters.md)
 - [Single packets that a shared miss meter drops](shared-miss-meters.md)
 - [`status` hid the surviving disk](status-of-an-empty-disk.md)
 - [Tests with real packets failed when a process stalled](stalls-in-packet-tests.md)
