@@ -98,7 +98,7 @@ func (c *Client) GetStatistics() Statistics {
 // Intent returns a stub whose calls fail over to the next controller when one
 // is unreachable or unavailable, and whose reads also leave one that is stuck.
 // Write with Client.Apply, not with the stub's Apply, which sets no
-// request_id and so is not repeated after an unknown outcome.
+// request_id and so is not repeated after an unknown outcome. Its ApplyStream stays with one controller.
 func (c *Client) Intent() holdfastv1connect.IntentServiceClient {
 	return newStub(c, holdfastv1connect.NewIntentServiceClient)
 }

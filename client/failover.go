@@ -38,6 +38,9 @@ type failoverTransport struct{ client *Client }
 
 // Do implements connect.HTTPClient.
 func (t failoverTransport) Do(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == api.IntentServiceApplyStreamProcedure {
+		return t.openDuplexStream(request)
+	}
 	outcome, isRecorded := request.Context().Value(transportErrorKey{}).(*atomic.Pointer[error])
 	if !isRecorded {
 		return t.sendRequest(request)
@@ -48,6 +51,21 @@ func (t failoverTransport) Do(request *http.Request) (*http.Response, error) {
 		outcome.Store(&err)
 	}
 	return response, err
+}
+
+// openDuplexStream sends request to one controller only, while the caller writes it. A repetition would apply its calls again.
+func (t failoverTransport) openDuplexStream(request *http.Request) (*http.Response, error) {
+	owner := t.client.pool
+	if err := cmp.Or(owner.waitUntilStarted(request.Context()), t.client.CheckEndpoints()); err != nil {
+		return nil, err
+	}
+	target := owner.selectEndpoint(func(*endpoint) bool { return false })
+	if target == nil {
+		return nil, connect.NewError(connect.CodeUnavailable, owner.getConnectError())
+	}
+	request = request.Clone(request.Context())
+	request.URL.Host, request.Host = target.address, target.address
+	return target.Do(request)
 }
 
 func (t failoverTransport) sendRequest(request *http.Request) (*http.Response, error) {
