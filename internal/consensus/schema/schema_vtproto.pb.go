@@ -366,6 +366,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.AcceptsHealthProbes = m.AcceptsHealthProbes
 	r.AcceptsCompression = m.AcceptsCompression
 	r.Origin = m.Origin
+	r.MembershipIndex = m.MembershipIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1568,6 +1569,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.Origin != that.Origin {
+		return false
+	}
+	if this.MembershipIndex != that.MembershipIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3143,6 +3147,11 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MembershipIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipIndex))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Origin != 0 {
 		i -= 8
@@ -4921,6 +4930,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.Origin != 0 {
 		n += 9
+	}
+	if m.MembershipIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7697,6 +7709,25 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipIndex", wireType)
+			}
+			m.MembershipIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,7 +20,10 @@ import (
 // rejectionDelay slows the redialing of a peer that is rejected every time.
 const rejectionDelay = time.Second
 
-var errOtherCluster = errors.New("peer belongs to another cluster")
+var (
+	errOtherCluster = errors.New("peer belongs to another cluster")
+	errFormerMember = errors.New("peer has the name of a connected member")
+)
 
 // Serve starts accepting connections.
 func (t *Transport) Serve() {
@@ -56,7 +59,7 @@ func (t *Transport) serveConnection(tlsConnection *tls.Conn) {
 		defer t.releaseConnection(conn.NetConn())
 		err = t.servePeer(conn, identity.Name)
 	}
-	isRejected := errors.Is(err, errOtherCluster) || errors.Is(err, errRevoked)
+	isRejected := errors.Is(err, errOtherCluster) || errors.Is(err, errFormerMember) || errors.Is(err, errRevoked)
 	if isRejected || errors.Is(err, errMalformedFrame) {
 		t.Credentials.GetRefusalLog().Record(t.Logger, "peer", conn.RemoteAddr().String(), err, "peer", identity.Name)
 	}
@@ -117,7 +120,9 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 	}
 	key, repair := streamKey{name, hello.Lane}, lossrepair.Find(conn)
 	prioritizeLane(repair.GetSocket(), key.lane) // This end sends the acknowledgements.
-	t.registerStream(key, conn.Conn, hello)
+	if err := t.registerStream(key, conn.Conn, hello); err != nil {
+		return err
+	}
 	if key.lane != paddedLane {
 		t.Handler.ReportConnected(name)
 	}
@@ -152,9 +157,14 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 	}
 }
 
-func (t *Transport) registerStream(key streamKey, conn *tls.Conn, hello *schema.Hello) {
+// registerStream replaces the previous stream of key, unless conn is from a removed host whose name a connected member has now.
+func (t *Transport) registerStream(key streamKey, conn *tls.Conn, hello *schema.Hello) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if address := t.membership.FindPeer(key.name).GetPeerAddress(); address != "" && t.advertisedAddresses[key.name] == address &&
+		hello.PeerAddress != "" && hello.PeerAddress != address && hello.MembershipIndex < t.membership.GetIndex() {
+		return fmt.Errorf("%w: its peer address is %q, expected %q; stop the removed controller", errFormerMember, hello.PeerAddress, address)
+	}
 	if previous := t.inboundStreams[key]; previous != nil {
 		previous.Close()
 	}
@@ -167,6 +177,7 @@ func (t *Transport) registerStream(key streamKey, conn *tls.Conn, hello *schema.
 		s.acceptsCompression.Store(hello.AcceptsCompression)
 		wait.Signal(s.wakeUp)
 	}
+	return nil
 }
 
 // unregisterStream returns false if a newer stream has replaced conn.

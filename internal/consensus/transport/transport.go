@@ -178,6 +178,7 @@ func (t *Transport) buildHello(purpose schema.Purpose, lane uint32) schema.Messa
 		PeerAddress: t.membership.FindPeer(t.name).GetPeerAddress(),
 		Origin:      t.membership.GetOrigin(),
 
+		MembershipIndex:     t.membership.GetIndex(),
 		AcceptsHealthProbes: true,
 		AcceptsCompression:  true,
 	}}}}

@@ -230,3 +230,34 @@ func FuzzReadMessage(f *testing.F) {
 		require.True(t, proto.Equal(message.Raft, again.Raft) && proto.Equal(message.Control, again.Control))
 	})
 }
+
+func TestRemovedHostDoesNotDisplaceTheMemberWithItsName(t *testing.T) {
+	authority, member, receiver := startConnectedPair(t)
+	newMembership := func(index uint64, address string) *schema.Membership {
+		return &schema.Membership{Index: index, Members: []*schema.Member{
+			{Name: "a", PeerAddress: address, Voter: true}, {Name: "b", PeerAddress: receiver.Listener.Addr().String(), Voter: true},
+		}}
+	}
+	member.Close()
+	member = startEndpoint(t, authority, pki.RoleController, "a")
+	current := newMembership(9, member.Listener.Addr().String())
+	member.SetMembership("test", current)
+	receiver.SetMembership("test", current)
+	member.sendToB(t, newRaftMessage(raftpb.MsgHeartbeat))
+	receiveValue(t, receiver.messages)
+
+	// isAccepted opens a stream as another host called a, with the membership at index.
+	isAccepted := func(index uint64) bool {
+		other := startEndpoint(t, authority, pki.RoleController, "a")
+		other.membership = newMembership(index, other.Listener.Addr().String())
+		conn, err := other.dial("b", receiver.Listener.Addr().String())
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, writeFrames(conn, other.buildHello(schema.Purpose_PURPOSE_STREAM, controlLane), newRaftMessage(raftpb.MsgPreVote)))
+		require.NoError(t, conn.CloseWrite())
+		_, _ = io.Copy(io.Discard, conn) // It ends when the receiver has read everything, or has rejected the stream.
+		return len(receiver.messages) > 0
+	}
+	require.False(t, isAccepted(3))
+	require.True(t, isAccepted(12), "the receiver may be the one with the outdated membership")
+}
