@@ -181,6 +181,12 @@ func (r *Reservation) endTransfer() error {
 	return nil
 }
 
+func (r *Reservation) isEmpty() bool {
+	r.pool.mutex.Lock()
+	defer r.pool.mutex.Unlock()
+	return r.held == usage{}
+}
+
 // Release returns the share for good. It may be called repeatedly, and on nil.
 func (r *Reservation) Release() {
 	if r != nil {

@@ -21,7 +21,7 @@ const (
 	writeChunkBytes    = 64 << 10
 	// writeTimeout ends a call whose client has not read one chunk, even if no other call needs its memory.
 	writeTimeout = time.Minute
-	// evictedWriteTimeout is the time in which an evicted upload, which no Pool counts any more, may read its refusal.
+	// evictedWriteTimeout is the time in which an evicted call, which no Pool counts any more, may read its refusal or the outcome of its change.
 	evictedWriteTimeout = time.Second
 )
 
@@ -110,8 +110,13 @@ func (w *responseWriter) runTransfer(write func(recordProgress func(byteCount in
 	} else {
 		c.runReleases()
 	}
+	// A stall of this process looks like one of the client, and a reset would hide the outcome of a change.
+	abort, isOutcome := c.abortResponse, c.route.HasEffect && !c.route.Streaming && c.responseShare.isEmpty()
+	if isOutcome {
+		abort = func() { time.AfterFunc(evictedWriteTimeout, c.abortResponse) }
+	}
 	shareCount, duration := len(shares), writeTimeout
-	shares = slices.DeleteFunc(shares, func(share *Reservation) bool { return !share.startTransfer(c.abortResponse) })
+	shares = slices.DeleteFunc(shares, func(share *Reservation) bool { return !share.startTransfer(abort) })
 	if len(shares) < shareCount {
 		duration = evictedWriteTimeout
 	}
@@ -124,7 +129,7 @@ func (w *responseWriter) runTransfer(write func(recordProgress func(byteCount in
 		}
 	})
 	for _, share := range shares {
-		if share.endTransfer() != nil {
+		if share.endTransfer() != nil && !isOutcome {
 			c.abortResponse()
 		}
 	}
