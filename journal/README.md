@@ -142,8 +142,12 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 ## Bug records
 
 - [A backup replaced a symbolic link without a target](backup-replaces-a-dangling-link.md)
+- [A controller reset the responses of stored writes after its own stall](reset-outcome-after-a-stall.md)
 - [A large router made every checkpoint and backup unreadable](oversized-values.md)
 - [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
+- [A new client reported no majority beside a distant one](refusal-before-the-majority-connects.md)
+- [A printed page token was not the token](escaped-page-token.md)
+- [A removed host displaced the member that had its name](removed-host-with-a-reused-name.md)
 - [A tenant took addresses through its MAC or its gateway](claimed-addresses.md)
 - [An adoption left the agent's saved input unreadable](input-after-an-adoption.md)
 - [`force-quorum` advised a `--lost` that it then refused](lost-member-beyond-the-log.md)
@@ -154,6 +158,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A read missed an acknowledged write while a voter rejoined](stale-read-across-a-rejoin.md)
 - [An answer that crossed a claim displaced the new holder](crossed-claims.md)
 - [An empty or half-loaded Neutron database deleted the intent](neutron-incomplete-database.md)
+- [An import deleted ports that a quota did not let it create again](import-above-a-quota.md)
 - [Audit records of acknowledged writes were dropped, or never written](audit-records-dropped-or-orphaned.md)
 - [Intermittent failures of the tests with real controllers](stalls-in-cluster-tests.md)
 - [`member remove` skipped its check in a star](removal-without-a-check.md)
@@ -356,6 +361,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [The removal of a controller could cut off its own call](removal-cuts-its-own-call.md)
 - [The second corruption in a process's life ended it](repeated-corruption.md)
 - [The status page says what it knows](status-page-gaps.md)
+- [The stub repeated the calls of an ApplyStream](stub-stream-applied-twice.md)
 - [The test of Diff's allocations failed by chance under the race detector](diff-allocation-test.md)
 - [The warning about a client's certificate outlasted its renewal](renewed-client-certificate.md)
 - [Trials of the backups](backup-trials.md)

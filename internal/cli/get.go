@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -53,6 +54,10 @@ JSON output has one port per line.`,
 		filter.Labels, err = parseLabelFlags(*labels)
 		if err != nil {
 			return err
+		}
+		// A token contains an ID, so it is printed with percent-encoding.
+		if filter.PageToken, err = url.PathUnescape(filter.PageToken); err != nil {
+			return newExitError(exitInvalid, "--page-token: %w", err)
 		}
 		kinds, ids := intentfile.Kinds, arguments[1:]
 		if arguments[0] != "all" {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,8 +46,7 @@ func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest,
 		return export.addTenantPage
 	})
 	if err == nil && export != nil {
-		request.Kind, request.Tenant, request.Version, request.IncludeStatus = "floating_ip", "", last.Version, false
-		_, err = o.readPages(request, 0, export.addFloatingIPPage)
+		_, err = o.readPages(&holdfastv1.ListRequest{Kind: "floating_ip", Version: last.Version}, 0, export.addFloatingIPPage)
 	}
 	if err == nil {
 		err = listing.print(o.output, kinds)
@@ -54,7 +54,7 @@ func (o *operator) listResources(kinds []string, filter *holdfastv1.ListRequest,
 	switch {
 	case err != nil:
 	case last.NextPageToken != "":
-		o.printNotice("next page: --page-token %s", last.NextPageToken)
+		o.printNotice("next page: --page-token %s", (&url.URL{Path: last.NextPageToken}).EscapedPath())
 	case len(listing.ranges) == 0 && o.format == formatTable:
 		o.printNotice("no resources found")
 	}

@@ -88,8 +88,28 @@ func (i *importer) selectPending(items []intentfile.Item) []intentfile.Item {
 	return slices.DeleteFunc(slices.Clone(items), i.isApplied)
 }
 
+// isReplacementNearQuota reports whether items fit one transaction, delete and put resources, and could take some tenant above a quota.
+// A quota refuses only growth, so it can accept them together, and refuse the puts after the deletes.
+func (i *importer) isReplacementNearQuota(items []intentfile.Item) bool {
+	putCount := len(slices.DeleteFunc(getOperations(items), func(operation *holdfastv1.Operation) bool { return operation.GetPut() == nil }))
+	if putCount == 0 || putCount == len(items) || len(items) > intent.MaxOperations {
+		return false
+	}
+	ctx, cancel := i.newCallContext()
+	defer cancel()
+	listed, err := i.client.Quotas().ListQuotas(ctx, connect.NewRequest(&holdfastv1.ListQuotasRequest{}))
+	return err != nil || slices.ContainsFunc(listed.Msg.Quotas, func(quota *holdfastv1.Quota) bool {
+		return quota.Usage != nil && quota.GetUsage()+uint64(putCount) > quota.Limit
+	})
+}
+
 // importAll is importStages, and after a conflict importJointly and importStages for the rest.
 func (i *importer) importAll(stages [stageCount][]importUnit) error {
+	if items := slices.Concat(slices.Concat(stages[:]...)...); i.isReplacementNearQuota(items) {
+		if err := i.applyTransaction(i.command.Context(), items); !isConflict(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
+			return err
+		}
+	}
 	conflict := i.importStages(stages)
 	if !isConflict(conflict) {
 		return conflict

@@ -101,3 +101,17 @@ func TestImportGivesANewPortTheAddressThatAnotherGivesUp(t *testing.T) {
 		runWithInput(t, running, formatPort(index, 200)+formatPort(index-1, index), "import", "-f", "-", "--batch-size=1")
 	}
 }
+
+func TestImportReplacesThePortsOfATenantAboveItsQuota(t *testing.T) {
+	t.Parallel()
+	running := clustertest.Start(t, cluster.Options{VoterCount: 1})
+	original, replacement := "- network: {id: web, tenant: acme, cidrs: [10.0.0.0/24]}\n", ""
+	for index := range 10 {
+		original += fmt.Sprintf("- port: {id: old-%d, network: web, mac: \"02:00:00:00:00:0%[1]d\"}\n", index)
+		replacement += fmt.Sprintf("- delete: {kind: port, id: old-%d}\n- port: {id: new-%[1]d, network: web, mac: \"02:00:00:00:00:0%[1]d\"}\n", index)
+	}
+	runWithInput(t, running, original, "import", "-f", "-")
+	runWithInput(t, running, "", "quota", "set", "resources", "5", "--tenant=acme")
+	runWithInput(t, running, replacement, "import", "-f", "-")
+	require.Equal(t, 10, strings.Count(runWithInput(t, running, "", "get", "ports"), "new-"))
+}
