@@ -11,3 +11,5 @@
 The exact set also admits more: a tenant that shares a group or a router now gets a plan, and a change of the same tenant that keeps its usage is no conflict.
 
 **Tests.** `TestSpeculationEqualsExecutionAtTheEdgeOfEachBudget` sets all budgets to each generated transaction's own cost, and each to one below, and commits it after other generated writes. `TestPortOfAnotherTenantInTheNetworkOfAFloatingIPEndsASpeculation` is the tester's case. Both fail without the fix. `TestWriteOutsideOfTheReadSetChangesNoResult` checks the tree.
+
+**Cost.** A speculation of 10,000 ports took 63 to 70 ms of CPU time, against 59 to 99 ms in release 5, in four alternating runs on a loaded machine.

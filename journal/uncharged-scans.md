@@ -18,3 +18,5 @@
 Second, from feature version 6 the tables count the bytes that they return, and the work is at least that count divided by 512. A read beyond the budget ends the transaction from within the table, so a loop needs no call to be bounded. The larger of both counts applies and not their sum, which leaves the documented cost of ordinary transactions. The version and the slots of a speculation change the sizes of stored forms, so a transaction beyond half of that limit gets no plan. The lookups of a request's own references are not counted, because another goroutine may have done them ahead. Each distinct target is decoded once.
 
 **Tests.** `TestReadsAndAllocationsStayInProportionToTheChargedWork` applies 15 such requests at feature versions 5 and 6. `TestScanWithoutAChargeEndsAtTheBudget` plants an endless scan. Executed once by release 5, the 15 requests had the same cost and result there.
+
+**Cost.** The migration of one port took 4.2 to 7.7 µs of CPU time, against 4.4 to 5.0 µs in release 5, in four alternating runs on a loaded machine.
