@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -12,12 +13,26 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
+func (c *fakeController) Backup(ctx context.Context, _ *connect.Request[holdfastv1.BackupRequest], stream *connect.ServerStream[holdfastv1.BackupChunk]) error {
+	if behavior := c.behavior.Load(); behavior != nil {
+		return (*behavior)(ctx)
+	}
+	return stream.Send(&holdfastv1.BackupChunk{})
+}
+
 func TestRefusalIsNotFinalWhileAnotherControllerIsConnecting(t *testing.T) {
 	virtualtime.Run(t, func() {
 		for name, send := range map[string]func(*client.Client) error{
 			"write": func(apiClient *client.Client) error {
 				_, err := apiClient.Apply(t.Context(), client.NewApplyRequest())
 				return err
+			},
+			"streaming read": func(apiClient *client.Client) error {
+				stream, err := apiClient.Cluster().Backup(t.Context(), connect.NewRequest(&holdfastv1.BackupRequest{}))
+				require.NoError(t, err)
+				defer stream.Close()
+				stream.Receive()
+				return stream.Err()
 			},
 			"read": func(apiClient *client.Client) error {
 				_, err := apiClient.Intent().Get(t.Context(), connect.NewRequest(&holdfastv1.GetRequest{}))

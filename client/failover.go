@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -124,7 +126,7 @@ func (a *attempt) sendStubRequest(elapsed time.Duration) {
 	switch response, err := a.exchange(request, cancel); { //nolint:bodyclose // Canceling the attempt releases the body.
 	case err != nil:
 		a.finish(attemptResult{outcome: classifyAttempt(err), err: err})
-	case response.StatusCode == http.StatusServiceUnavailable || isUnimplemented(response):
+	case response.StatusCode == http.StatusServiceUnavailable || isUnimplemented(response) || slices.Contains(streamingReads, request.URL.Path) && isRefusedStream(response):
 		a.finish(attemptResult{outcome: outcomeRefused, stubResponse: response})
 	case a.requiredIncarnation != nil:
 		a.finish(a.checkIncarnation(response))
@@ -150,6 +152,22 @@ func (a *attempt) exchange(request *http.Request, cancel context.CancelFunc) (*h
 	body, err := io.ReadAll(response.Body)
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, err
+}
+
+// isRefusedStream reports whether the stream of response ends with "unavailable" before its first message. Its status is 200 even then.
+// It consumes nothing of response.Body.
+func isRefusedStream(response *http.Response) bool {
+	body := bufio.NewReader(response.Body)
+	response.Body = struct {
+		io.Reader
+		io.Closer
+	}{body, response.Body}
+	if header, err := body.Peek(envelopeHeaderBytes); err != nil || header[0]&endStreamFlag == 0 {
+		return false
+	}
+	envelope, _ := body.Peek(body.Size()) // The body ends before the buffer does.
+	var end struct{ Error struct{ Code connect.Code } }
+	return json.Unmarshal(envelope[envelopeHeaderBytes:], &end) == nil && end.Error.Code == connect.CodeUnavailable
 }
 
 // cancelingBody releases the context of its request when it is closed.

@@ -6,4 +6,6 @@ The first call starts 250 ms after a degraded controller has answered, and its r
 
 The call now waits for them until the client is 0.8 s old. A first attempt waited for the whole connection timeout, which would have broken the promise of a refusal within 1 s when the other controllers are silent. It costs a new client up to 0.55 s more for such a refusal. A majority whose connections take longer than 0.8 s is still missed by a new client's first calls.
 
+`backup` still failed after that: a stream's refusal has the HTTP status 200, and was taken for an answer. The stubs now look at a streaming read's first envelope.
+
 Test: `TestRefusalIsNotFinalWhileAnotherControllerIsConnecting`.
