@@ -85,6 +85,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	t.Run("feature_version_2", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion2) })
 	t.Run("feature_version_3", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion3) })
 	t.Run("feature_version_4", func(t *testing.T) { testUpgrade(t, intent.FeatureVersion4) })
+	t.Run("feature_version_5", func(t *testing.T) { testUpgrade(t, release.FeatureVersion) })
 }
 
 // The agent of hv-0 is upgraded before the raise. That of hv-1 is down during it, and returns with the previous release.
