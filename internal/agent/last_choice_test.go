@@ -46,6 +46,7 @@ func TestFailedMasterIsLeftForADrainedOrFullController(t *testing.T) {
 	}
 }
 
+// Release 5 refuses an agent while it reports an overload.
 func TestOverloadedControllerReplacesACutOffMasterButNotASlowOne(t *testing.T) {
 	m := newSteadyModel(t, 1, 3)
 	m.executionStart = m.elapsed
@@ -109,13 +110,19 @@ func TestFailedMasterIsLeftForAControllerThatIsNeverCurrentWithoutAGap(t *testin
 	}
 }
 
-// Five voters take 8 s for the connections of 40,000 agents, at fleetDialRate each.
 func TestVotersWithoutWeightServeFortyThousandAgentsInTime(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newUnweightedVoterModel(t, seed, 40_000, 5, 40)
+		m.setBehavior(0, 40, behaviorLagging)
+		m.waitUntil(5*time.Second, m.isServedByLastChoice)
+	}
+}
+
+// An agent's second dial of a voter waits for the fleet's budget, which is 8 s at this size.
+func TestVotersWithoutWeightServeFortyThousandAgentsInTimeIfOneLags(t *testing.T) {
 	knownbug.ExpectFailure(t, "timeout after 5s", func(t *testing.T) {
-		for seed := range uint64(20) {
-			m := newUnweightedVoterModel(t, seed, 40_000, 5, 40)
-			m.setBehavior(0, 40, behaviorLagging)
-			m.waitUntil(5*time.Second, m.isServedByLastChoice)
-		}
+		m := newUnweightedVoterModel(t, 1, 40_000, 5, 40)
+		m.setBehavior(0, 41, behaviorLagging)
+		m.waitUntil(5*time.Second, m.isServedByLastChoice)
 	})
 }

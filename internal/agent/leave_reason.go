@@ -21,11 +21,11 @@ var (
 	errDiverged   = &leaveReason{"diverged", "another controller has the switch's history, which the master lacks"}
 	errForeign    = &leaveReason{"foreign", "another controller is of the switch's cluster, and the master is not"}
 	errReturning  = &leaveReason{"returning", "a preferred controller has returned"}
-	errShed       = &leaveReason{"shed", "the master is slower than the others, and sheds a share of its agents"}
 	errSuperseded = &leaveReason{"superseded", "the session was superseded"}
 
 	// These end no session.
 	errNoMaster = &leaveReason{message: "the agent has no master"}
+	errBehind   = &leaveReason{message: "the switch is behind"}
 	errIsMaster = errors.New("the address leads to the master")
 	errNoAnswer = errors.New("the controller has not answered within " + contactTimeout.String())
 	errEvicted  = errors.New("the connection is closed to free a slot")

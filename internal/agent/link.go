@@ -70,6 +70,7 @@ func (a *Agent) sendProbe(c *contact, probe *protocol.Probe) {
 
 func (a *Agent) startSession(c *contact, probe *protocol.Probe, isLastResort bool) {
 	previous, next := a.session, newSession(c.link, isLastResort)
+	next.switchLag = a.selector.master.previousLag
 	a.session = next
 	c.link.session.Store(next)
 	a.background.Go(func() { next.start(previous, probe) })

@@ -42,7 +42,7 @@ type master struct {
 	clusterHash                       uint64
 	helloTime, sweepTime              instant
 	lastRead, lastDelta, lastProgress instant
-	nextRequest, nextTransferRequest  instant
+	nextRequest                       instant
 	gapTimeout                        time.Duration
 	transferProgress                  uint64
 	wasTransferring, isDiverged       bool
@@ -53,6 +53,11 @@ type master struct {
 	// queryCount counts the queries whose reply has not been sent.
 	queryCount int
 	epoch      uint64
+	// previousLag is the switch's lag at helloTime, if the agent has moved for that.
+	previousLag time.Duration
+	// followsSlowMaster means that the master with that lag reached a leader.
+	followsSlowMaster bool
+	switchLag
 	stay
 }
 
@@ -66,6 +71,7 @@ func (s *selector) recordRead(viewSize int) {
 		m.gapTimeout = maxGapTimeout // A master that had to be asked has become idle.
 	}
 	m.lastRead, m.nextRequest = s.now, 0
+	s.recordTransferRead(viewSize)
 	if viewSize > 0 {
 		// The required rate halves with each slow transfer, so one completes even if every path is that slow.
 		rate := max(minTransferRate>>s.slowTransferCount, 1)
@@ -74,7 +80,9 @@ func (s *selector) recordRead(viewSize int) {
 }
 
 // recordBusy means that the agent itself is not reading, which is no fault of the master.
-func (s *selector) recordBusy() { s.master.lastRead, s.master.lastProgress = s.now, s.now }
+func (s *selector) recordBusy() {
+	s.master.lastRead, s.master.lastProgress, s.master.lastBusy = s.now, s.now, s.now
+}
 
 // recordSnapshotBegin takes the incarnation from the snapshot, since a controller of an earlier release states it nowhere else.
 func (s *selector) recordSnapshotBegin(begin *protocol.SnapshotBegin, isFork bool) {
@@ -132,6 +140,7 @@ func (s *selector) getSilenceDeadlines() (request, leave instant) {
 
 // findFault returns why the agent needs another master, or nil. It also dates the fault and the outage.
 func (s *selector) findFault() *leaveReason {
+	s.updateLag()
 	fault := errNoMaster
 	if s.master.contact != nil {
 		fault = s.diagnoseMaster()
@@ -156,12 +165,21 @@ func (s *selector) diagnoseMaster() *leaveReason {
 		m.failureStart = cmp.Or(m.failureStart, s.now)
 	}
 	switch {
-	case m.status.Leaving && m.failure != errSilent:
+	case m.status.Leaving && m.failure != errSilent && !s.awaitsReturn():
 		return errLeaving
 	case m.failure == nil && s.hasVerdict():
 		return errSuspected
+	case m.failure == nil && s.isBehind():
+		return errBehind
 	}
 	return m.failure
+}
+
+// awaitsReturn reports whether the agent has just left a slow master for this one, which has no weight. The slow one looks
+// current as soon as its agents have left, so they return only when it asks for them, or after its hold-down.
+func (s *selector) awaitsReturn() bool {
+	m := &s.master
+	return m.followsSlowMaster && m.Weight == 0 && !s.isDue(m.helloTime+2*attemptHoldDown)
 }
 
 // findFailure returns the value of master.failure.
@@ -215,10 +233,9 @@ func (s *selector) isMasterCutOff() bool {
 	return s.master.status.GetLeaderlessTime() > s.getMasterTimeout() && s.isDue(s.master.lastDelta+s.getMasterTimeout()-answerTimeout)
 }
 
-// isMasterBacklogged reports whether the master serves but lags. A wide transaction or an overload makes
-// all controllers late, each until another time, and handshakes and moves would add to their work.
+// isMasterBacklogged reports whether the master serves but lags.
 func (s *selector) isMasterBacklogged() bool {
-	return s.master.contact != nil && s.master.isSwept() && protocol.IsLagging(s.master.status.GetStaleness()) && !s.isMasterCutOff()
+	return s.master.contact != nil && s.master.isSwept() && protocol.IsLagging(s.master.status.GetLag()) && !s.isMasterCutOff()
 }
 
 // changeMaster reports whether it has ended or started a session.
@@ -227,6 +244,9 @@ func (s *selector) changeMaster(fault *leaveReason) bool {
 	successor, reason := s.findSuccessor(fault)
 	if successor == nil && m.contact != nil {
 		successor, reason = s.findLastChoice()
+	}
+	if successor == nil {
+		successor, reason = s.findFresherController(), cmp.Or(m.failure, m.lagReason)
 	}
 	if successor != nil && !s.isDue(s.nextHello) {
 		return false
@@ -267,8 +287,6 @@ func (s *selector) findSuccessor(fault *leaveReason) (*contact, *leaveReason) {
 		return s.findFirstMaster(), nil
 	case fault == nil && m.isDiverged:
 		return findUsable(func(c *contact) bool { return c.confirmedTime > m.helloTime && !c.status.Diverged }), errDiverged
-	case fault == nil && m.status.ShedsAgent:
-		return s.findTransferTarget(m.helloTime), errShed
 	case fault == nil:
 		// A return is not urgent, so it waits for the replies to queries.
 		return findUsable(func(c *contact) bool {
@@ -278,15 +296,11 @@ func (s *selector) findSuccessor(fault *leaveReason) (*contact, *leaveReason) {
 		if found := s.findLiveStandby(); found != nil || fault == errSuspected {
 			return found, errSuspected
 		}
-	}
-	if fault != errLeaving && s.needsTransfer() {
-		if _, leave := s.getSilenceDeadlines(); fault == errSilent && !s.isDue(leave) {
-			return nil, nil
-		}
-		return s.findTransferTarget(s.faultStart), fault
+	case fault == errBehind:
+		return nil, nil
 	}
 	isBetter := func(c *contact) bool {
-		return c.confirmedTime >= s.faultStart && s.canServe(c) && s.outperformsMaster(c, fault)
+		return c.confirmedTime >= s.faultStart && s.canServe(c) && s.isCurrent(c) && s.outperformsMaster(c, fault)
 	}
 	// No promise may depend on a verdict, so a suspect is better than a master that does not serve.
 	found := findUsable(isBetter)
@@ -308,9 +322,6 @@ func (s *selector) findLastChoice() (*contact, *leaveReason) {
 			return m.isDiverged && c.confirmedTime > m.helloTime && !c.status.Diverged && s.isCurrent(c) && !s.isSuspected(c.peerName)
 		}), errDiverged
 	}
-	if s.needsTransfer() {
-		return s.findTransferTarget(m.failureStart), m.failure
-	}
 	searchStart := m.failureStart
 	if !m.isSwept() {
 		searchStart = s.outageStart
@@ -319,9 +330,7 @@ func (s *selector) findLastChoice() (*contact, *leaveReason) {
 		return nil, nil
 	}
 	isBetter := func(c *contact) bool {
-		// A busy or distant controller may never report that it is current without a gap.
-		isSteady := m.failure != errSilent && c.statusTime-max(c.nonLaggingSince, m.failureStart) >= progressTimeout
-		return c.confirmedTime >= m.failureStart && s.isCurrent(c) && (isSteady || s.outperformsMaster(c, m.failure))
+		return c.confirmedTime >= m.failureStart && s.isCurrent(c) && s.outperformsMaster(c, m.failure)
 	}
 	found := s.findContact(func(c *contact) bool { return isBetter(c) && !c.status.IsOverloaded })
 	if found == nil && (m.failure == errSilent || s.isMasterCutOff()) {
@@ -339,7 +348,7 @@ func (s *selector) outperformsMaster(c *contact, fault *leaveReason) bool {
 	case fault == errLeaving:
 		return !c.status.IsSaturated
 	case s.isMasterBacklogged():
-		return currentDuration >= progressTimeout // It keeps up with the load.
+		return false // Only findFresherController ends a backlog.
 	case fault == errStale:
 		// After an election all become current within one round, so the master must be stale later than c is current.
 		// Any controller that does not lag is better than a last resort that has not served.
@@ -367,7 +376,7 @@ func (s *selector) findFirstMaster() *contact {
 		s.findContact(func(c *contact) bool { return isLastResort(c) && s.canServe(c) }),
 		s.findContact(func(c *contact) bool { return isLastResort(c) && s.isCurrent(c) && !c.status.IsOverloaded }),
 		s.findContact(func(c *contact) bool { return isLastResort(c) && s.isCurrent(c) }),
-		s.findContact(isLastResort))
+		s.findFreshest(isLastResort))
 }
 
 func (s *selector) leaveMaster(reason *leaveReason) {
@@ -381,6 +390,7 @@ func (s *selector) leaveMaster(reason *leaveReason) {
 		s.nextVerdict = max(s.nextVerdict, s.now-(verdictBurst-1)*verdictInterval) + verdictInterval
 	case errStalled:
 		s.slowTransferCount++
+		s.transferMoveCount++
 	case errReturning:
 		left.lastAttempt = 0
 	}
@@ -388,12 +398,16 @@ func (s *selector) leaveMaster(reason *leaveReason) {
 
 func (s *selector) startSession(c *contact) {
 	s.contacts = slices.DeleteFunc(s.contacts, func(other *contact) bool { return other == c })
-	c.status.StalenessMs, c.status.Leaving, c.status.ShedsAgent = 0, false, false // Only the session's own reports are faults.
-	s.master = master{contact: c, lastStatus: &c.status, clusterHash: c.clusterHash, helloTime: s.now, lastRead: s.now, lastProgress: s.now, gapTimeout: maxGapTimeout}
+	c.status.StalenessMs, c.status.SendDelayMs, c.status.Leaving = 0, 0, false // Only the session's own reports are faults.
+	s.master = master{
+		contact: c, lastStatus: &c.status, clusterHash: c.clusterHash, helloTime: s.now, lastRead: s.now, lastProgress: s.now, gapTimeout: maxGapTimeout,
+		followsSlowMaster: s.isBehind() && !protocol.IsLagging(s.master.lastStatus.GetLeaderlessTime()),
+		previousLag:       s.master.lag, switchLag: s.newSwitchLag(),
+	}
 	s.helloCount++
 	s.faultStart, s.nextReview = 0, s.now+s.addJitter(reviewInterval)
 	s.nextHello = s.now + s.addJitter(min(s.getOutageAge()/backoffDivisor, maxCheapBackoff))
-	s.transport.startSession(c, s.askMaster(), s.getOutageAge() >= maxBackoff)
+	s.transport.startSession(c, s.askMaster(), s.getOutageAge() >= maxBackoff || s.master.previousLag != 0)
 }
 
 func (s *selector) askMaster() *protocol.Probe {

@@ -14,20 +14,19 @@ func (s *selector) search(fault *leaveReason) {
 		return
 	}
 	for _, c := range s.contacts {
-		if c.openTime != 0 && (c.askTime == 0 && c.confirmedTime < s.faultStart || s.isDue(c.nextProbe)) {
+		if c.openTime != 0 && (c.askTime == 0 && c.confirmedTime < s.getAnswerStart() || s.isDue(c.nextProbe)) {
 			s.probeStandby(c)
 		}
 	}
-	isEnough := func(c *contact) bool { return s.isUsable(c) && (!c.status.IsSaturated || !s.needsTransfer()) }
+	isEnough := s.isUsable
+	if s.isBehind() {
+		isEnough = s.isFresher
+	}
 	if s.findContact(isEnough) != nil && !s.awaitsFirstChoice() || s.defersDial() {
 		return
 	}
-	// Under a backlogged master, each dial waits three times as long as the fault had lasted at the one before.
-	if (s.needsTransfer() || fault != errSilent && fault != errLeaving && s.isMasterBacklogged()) && !s.isDue(s.nextDial+min(3*(s.nextDial-s.faultStart), 2*contactTimeout)) {
-		return
-	}
 	// One current controller without weight is enough, since the agent only needs it until one with a weight serves.
-	hasLastChoice := s.findContact(func(c *contact) bool { return s.isCurrent(c) && !c.status.IsOverloaded && !c.status.IsSaturated }) != nil
+	hasLastChoice := !s.isBehind() && s.findContact(func(c *contact) bool { return s.isCurrent(c) && !c.status.IsOverloaded && !c.status.IsSaturated }) != nil
 	next := s.findNextDial(fault, func(c *candidate) bool { return c.Weight == 0 && !hasLastChoice && s.isUnweightedDialDue() })
 	isPending := slices.ContainsFunc(s.contacts, func(c *contact) bool { return c.askTime != 0 })
 	if next == nil && (!isPending && len(s.contacts) < maxContactCount || s.isDue(s.getNextDialTime())) {
@@ -37,6 +36,14 @@ func (s *selector) search(fault *leaveReason) {
 		s.dial(next)
 		s.scheduleWakeUp(s.getNextDialTime())
 	}
+}
+
+// getAnswerStart returns the time before which an answer is too old for the search.
+func (s *selector) getAnswerStart() instant {
+	if s.isBehind() {
+		return max(s.faultStart, s.master.behindSince)
+	}
+	return s.faultStart
 }
 
 // isUnweightedDialDue reports whether a controller without weight is dialed out of turn. The voters are
@@ -49,7 +56,11 @@ func (s *selector) isUnweightedDialDue() bool {
 // findNextDial returns the first candidate in the order of dials that satisfies isEligible and can be dialed, or nil.
 func (s *selector) findNextDial(fault *leaveReason, isEligible func(*candidate) bool) (next *candidate) {
 	for _, c := range s.candidates {
-		if isEligible(c) && s.canDial(c) && (fault != errSuspected || !s.isSuspected(c.Name)) && (next == nil || s.getDialOrder(c) < s.getDialOrder(next)) {
+		isWorthAsking := fault != errSuspected || !s.isSuspected(c.Name)
+		if s.isBehind() {
+			isWorthAsking = s.isWorthAsking(c)
+		}
+		if isWorthAsking && isEligible(c) && s.canDial(c) && (next == nil || s.getDialOrder(c) < s.getDialOrder(next)) {
 			next = c
 		}
 	}
@@ -103,11 +114,7 @@ func (s *selector) canDial(c *candidate) bool {
 
 func (s *selector) dial(target *candidate) {
 	if len(s.contacts) == maxContactCount {
-		evicted := s.findEvictable()
-		if evicted.status.ShedsAgent {
-			evicted.stallCount++ // Two slow controllers would otherwise replace each other after each hold-down.
-		}
-		s.close(evicted, errEvicted, 0)
+		s.close(s.findEvictable(), errEvicted, 0)
 	}
 	if s.isLastDialWeighted = target.Weight > 0; !s.isLastDialWeighted {
 		s.chargeUnweightedDial(target)

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -11,6 +10,10 @@ import (
 
 // fleetDialRate is the number of connections per second that a whole fleet in search of masters opens to one controller.
 const fleetDialRate = 1000
+
+// The agents spread their first dials of a controller without weight over at most maxUnweightedSpread, whatever the rate, since the bound is 5 s.
+// Under masters that only lag they take at least minUnweightedSpread. If those controllers lag as well, most agents then learn it from a standby.
+const minUnweightedSpread, maxUnweightedSpread = 1500 * time.Millisecond, 2500 * time.Millisecond
 
 // congestedProbeInterval is the least time between two probes of a standby whose link is overloaded. It doubles under a healthy master.
 const congestedProbeInterval = 2 * time.Second
@@ -70,8 +73,17 @@ func (s *selector) getBudgetedDialTime(c *candidate) instant {
 	}
 	period := s.getFleetDialDuration()
 	interval := period / time.Duration(max(unweightedCount, 1))
-	offset := time.Duration(xxh3.HashString(s.config.Hypervisor) % uint64(interval+1))
-	return max(s.outageStart+offset, s.lastUnweightedCharge+interval, c.lastDial+period)
+	getOffset := func(spread time.Duration) time.Duration {
+		return time.Duration(xxh3.HashString(s.config.Hypervisor) % uint64(spread+1))
+	}
+	if s.lastUnweightedCharge >= s.outageStart {
+		return max(max(s.outageStart+getOffset(interval), s.lastUnweightedCharge)+interval, c.lastDial+period)
+	}
+	spread := min(interval, maxUnweightedSpread)
+	if s.isMasterBacklogged() {
+		spread = max(spread, minUnweightedSpread)
+	}
+	return max(s.outageStart+getOffset(spread), s.lastUnweightedCharge+interval, c.lastDial+period)
 }
 
 // getProbeInterval returns the time between two probes of c during a search.
@@ -79,7 +91,7 @@ func (s *selector) getProbeInterval(c *contact) time.Duration {
 	if s.isCongested(c) {
 		return congestedProbeInterval
 	}
-	if s.isSaturationShared() {
+	if s.isSaturationShared() && !s.isFresher(c) {
 		return reviewInterval
 	}
 	return max(s.getBackoff(maxCheapBackoff), min(s.getOutageAge()/2, s.getConnectionInterval()))
@@ -106,17 +118,12 @@ func (s *selector) defersProbe(c *contact) bool {
 }
 
 // defersDial reports whether a search waits for its present contacts, because a handshake costs an overloaded link as much as 16 probes.
-// While most masters are saturated, a few voters without weight could not take their agents.
 func (s *selector) defersDial() bool {
-	hasWeight := func(c *contact) bool { return c.Weight > 0 && c.confirmedTime != 0 }
-	if s.needsTransfer() && s.isSaturationShared() && !s.lacksPreferredContact() && !protocol.CanUnweightedReplace(s.weightedCount, len(s.candidates)) && slices.ContainsFunc(s.contacts, hasWeight) {
-		return true
-	}
-	return s.master.contact != nil && s.master.status.IsCongested && len(s.contacts) > 0 && !s.isDue(s.nextDial+congestedProbeInterval)
+	return s.master.contact != nil && s.master.status.IsCongested && s.master.lag < progressTimeout && len(s.contacts) > 0 && !s.isDue(s.nextDial+congestedProbeInterval)
 }
 
 // defersSearch reports whether the agent only asks its silent master for now. It could not leave before pathTimeout, unless a standby
 // reports a verdict, and that needs no probe. The silence may be an overflow of the master's link, which the search of all its agents would sustain.
 func (s *selector) defersSearch(fault *leaveReason) bool {
-	return fault == errSilent && s.isMonitored() && s.master.isSwept() && s.findContact(s.isUsable) != nil && !s.hasVerdict() && !s.isDue(s.faultStart+pathTimeout/2)
+	return fault == errSilent && !s.isBehind() && s.isMonitored() && s.master.isSwept() && s.findContact(s.isUsable) != nil && !s.hasVerdict() && !s.isDue(s.faultStart+pathTimeout/2)
 }

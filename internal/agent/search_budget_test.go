@@ -37,10 +37,13 @@ func TestFleetInSearchOfMastersSparesTheVoters(t *testing.T) {
 			}
 		}
 	}
+	// The bound of 5 s needs each agent's first dial in the first period. The second period makes up for that.
+	require.LessOrEqual(t, voterDialCounts[0]+voterDialCounts[1], sampleCount)
 	for index := range periodCount {
-		voterRate := float64(voterDialCounts[index]) * hypervisorCount / sampleCount / voterCount / period.Seconds()
-		require.Positive(t, voterRate, "period %d", index)
-		require.Less(t, voterRate, 1.5*fleetDialRate, "period %d", index)
+		if voterRate := float64(voterDialCounts[index]) * hypervisorCount / sampleCount / voterCount / period.Seconds(); index >= 2 {
+			require.Positive(t, voterRate, "period %d", index)
+			require.Less(t, voterRate, 1.5*fleetDialRate, "period %d", index)
+		}
 		require.LessOrEqual(t, voterDialCounts[index]+nonVoterDialCounts[index], sampleCount*(int(period/maxBackoff)+maxContactCount+1), "period %d", index)
 	}
 }

@@ -43,7 +43,7 @@ type candidate struct {
 	retryTime   instant
 	// lastDial is the start of the last dial while the controller had no weight.
 	lastDial instant
-	// stallCount counts the sessions whose frames stopped arriving and the evictions of a slow controller, since one that outlasted the hold-down.
+	// stallCount counts the sessions whose frames stopped arriving, since one that outlasted the hold-down.
 	stallCount int
 	// clusterHash is the last protocol.HashClusterID that it has stated since its last handshake, or 0.
 	clusterHash uint64
@@ -63,9 +63,11 @@ type contact struct {
 
 	status     protocol.Status
 	statusTime instant
-	// nonLaggingSince is the first of the consecutive Status frames that have not lagged, or 0.
-	nonLaggingSince instant
-	nonce           uint64
+	// fresherSince is the first of the consecutive Status frames that were fresher than the master, or 0.
+	fresherSince instant
+	// roundTrip is the time that the last answer took.
+	roundTrip time.Duration
+	nonce     uint64
 	// askTime is the start of the dial or of the nonce, until it is answered. confirmedTime is the last answered one.
 	askTime, confirmedTime instant
 	lastProbe, nextProbe   instant
@@ -108,7 +110,9 @@ type selector struct {
 	// slowTransferCount grows with each transfer that was too slow, and falls with each
 	// sweep. helloCount counts the sessions since the last sweep.
 	slowTransferCount, helloCount int
-	isLastDialWeighted            bool
+	// transferMoveCount counts the moves since the last snapshot or large delta that was completed.
+	transferMoveCount  int
+	isLastDialWeighted bool
 	// pinnedClusterHash is the protocol.HashClusterID of the switch's incarnation.
 	pinnedClusterHash uint64
 	searchBudget
@@ -198,16 +202,16 @@ func (s *selector) recordHandshake(c *contact, peerName string) {
 
 // recordStatus follows an update of c.status.
 func (s *selector) recordStatus(c *contact) {
-	c.statusTime, c.nonLaggingSince = s.now, cmp.Or(c.nonLaggingSince, s.now)
+	isFirstStatus := c.statusTime == 0
+	c.statusTime = s.now
 	c.clusterHash = cmp.Or(c.status.ClusterHash, c.clusterHash)
-	if protocol.IsLagging(c.status.GetStaleness()) {
-		c.nonLaggingSince = 0
-	}
 	if c.askTime != 0 && c.status.Nonce == c.nonce {
-		c.confirmedTime, c.askTime = c.askTime, 0
+		c.confirmedTime, c.askTime, c.roundTrip = c.askTime, 0, s.now-c.lastProbe
 	}
 	if c == s.master.contact {
 		s.recordMasterStatus()
+	} else {
+		s.recordStandbyLag(c, isFirstStatus)
 	}
 }
 
@@ -276,8 +280,6 @@ func (s *selector) askStandby(c *contact) *protocol.Probe {
 	probe.BackupEpoch, probe.FirstBackup = c.backup.epoch, c.backup.firstBackup
 	if s.master.contact != nil {
 		probe.Master = s.master.peerName
-		probe.HasFailedMaster = s.master.failure != nil && s.needsTransfer()
-		probe.RequestsTransfer = probe.HasFailedMaster || s.master.status.ShedsAgent
 		// A return waits until the hold-downs of the outage have ended, so that it goes straight to the best
 		// controller. The first probe requests none: a dial may end just as a long stall does.
 		isPreferred := c.Weight > 0 && s.getRank(c.peerName) < s.getRank(probe.Master) &&

@@ -28,7 +28,7 @@ const (
 	behaviorFull                    // It refuses each Hello with modelRetryAfter.
 	behaviorQueuing                 // The snapshot waits in a queue that advances.
 	behaviorStuck                   // The queue advances, but this snapshot's bytes never arrive.
-	behaviorSlowPath                // The snapshot arrives at 8 KiB/s.
+	behaviorSlowPath                // The snapshot arrives at model.slowPathRate.
 	behaviorExecuting               // It reaches a leader, and has applied nothing since model.executionStart.
 	behaviorJustCurrent             // It has caught up for a moment.
 	behaviorBusy                    // It serves, but is never current.
@@ -62,6 +62,8 @@ type model struct {
 	heartbeatInterval time.Duration
 	executionStart    time.Duration
 	connections       []*modelConnection
+	// slowPathRate is that of behaviorSlowPath, in bytes per second.
+	snapshotSize, slowPathRate int
 	// completeStatus, unless nil, changes each Status.
 	completeStatus func(*modelConnection)
 
@@ -74,6 +76,7 @@ type model struct {
 
 func newModel(t *testing.T, seed uint64, controllerCount int) *model {
 	m := &model{T: t, behaviors: map[string]behavior{}, heartbeatInterval: 10 * time.Millisecond, earliestHelloByName: map[string]time.Duration{}}
+	m.snapshotSize, m.slowPathRate = modelSnapshotSize, 8<<10
 	m.selector = newSelector(&Config{Hypervisor: fmt.Sprint("hv-", seed)}, m)
 	var controllers []Controller
 	for index := range controllerCount {
@@ -167,13 +170,13 @@ func (m *model) sendStatus(s *selector, c *modelConnection, current behavior) {
 	case behaviorBusy:
 		c.status.StalenessMs, c.status.CurrentMs, size = 150, 0, modelSnapshotSize
 	case behaviorJustCurrent:
-		c.status.CurrentMs = 500
+		c.status.CurrentMs = 250
 	case behaviorQueuing, behaviorStuck:
 		c.status.TransferProgress, c.status.IsTransferring = uint64(m.elapsed), current == behaviorStuck
 	case behaviorAcquiring:
 		c.status.TransferProgress = uint64(m.elapsed / time.Second % 2)
 	case behaviorSlowPath:
-		size = int(m.heartbeatInterval * (8 << 10) / time.Second)
+		size = int(m.heartbeatInterval * time.Duration(m.slowPathRate) / time.Second)
 	default:
 		size = modelSnapshotSize
 	}
@@ -184,7 +187,7 @@ func (m *model) sendStatus(s *selector, c *modelConnection, current behavior) {
 	if c.hasHello {
 		s.recordRead(size)
 		c.snapshotSize += size
-		if c.snapshotSize >= modelSnapshotSize && !s.master.isSwept() {
+		if c.snapshotSize >= m.snapshotSize && !s.master.isSwept() {
 			s.recordSweep()
 		}
 	}
@@ -355,21 +358,30 @@ func TestMasterThatBecomesIdleIsAskedOnce(t *testing.T) {
 }
 
 func TestWideTransactionMovesNoAgentButAStuckStateMachineIsLeft(t *testing.T) {
-	m := newSteadyModel(t, 1, 5)
-	m.executionStart = m.elapsed
-	m.setBehavior(0, 5, behaviorExecuting)
-	for rank := 4; rank >= 0; rank-- { // The master finishes last.
-		m.runFor(300 * time.Millisecond)
-		m.setBehavior(rank, rank+1, behaviorHealthy)
-	}
-	m.runFor(time.Second)
-	require.Empty(t, m.reasons)
-	require.Empty(t, m.dials)
+	runWithSeeds(t, 20, func(t *testing.T, seed uint64) {
+		m := newSteadyModel(t, seed, 5)
+		finishTimes := map[string]time.Duration{}
+		m.completeStatus = func(c *modelConnection) {
+			m.reportOtherLags(c)
+			c.status.CurrentMs = min(c.status.CurrentMs, uint32((m.elapsed - finishTimes[c.Name]).Milliseconds()))
+		}
+		m.executionStart = m.elapsed
+		m.setBehavior(0, 5, behaviorExecuting)
+		m.runFor(1500 * time.Millisecond)
+		require.Empty(t, m.dials)
+		for rank := 4; rank >= 0; rank-- { // The master finishes last.
+			m.runFor(minAdvantageDuration / 5)
+			m.setBehavior(rank, rank+1, behaviorHealthy)
+			finishTimes[m.selector.candidates[rank].Name] = m.elapsed
+		}
+		m.runFor(2 * time.Second)
+		require.Empty(t, m.reasons)
 
-	m.executionStart = m.elapsed
-	m.setBehavior(0, 1, behaviorExecuting)
-	m.waitUntil(progressTimeout+minBackoff, m.isServed)
-	require.Equal(t, []error{errStale}, m.reasons)
+		m.executionStart = m.elapsed
+		m.setBehavior(0, 1, behaviorExecuting)
+		m.waitUntil(maxLagLimit+minBackoff, m.isServed)
+		require.Equal(t, []error{errStale}, m.reasons)
+	})
 }
 
 // The session's reader does not run, as on an overloaded host, while the timer and the standby's reader do.
@@ -407,12 +419,18 @@ func TestMasterWhoseBytesAreUnreadIsNotSilent(t *testing.T) {
 func TestOverloadOfAllControllersCostsFewHandshakesAndNoMove(t *testing.T) {
 	runWithSeeds(t, 10, func(t *testing.T, seed uint64) {
 		m := newSteadyModel(t, seed, 20)
-		m.executionStart = m.elapsed
+		m.completeStatus = func(c *modelConnection) {
+			m.reportOtherLags(c)
+			c.status.IsSaturated = c.status.BacklogMs > 0
+		}
 		for range 10 {
+			m.executionStart = m.elapsed
 			m.setBehavior(0, 20, behaviorExecuting)
 			m.runFor(3500 * time.Millisecond)
 			m.setBehavior(1, 20, behaviorJustCurrent)
-			m.runFor(500 * time.Millisecond)
+			m.runFor(250 * time.Millisecond)
+			m.setBehavior(0, 1, behaviorJustCurrent)
+			m.runFor(250 * time.Millisecond)
 		}
 		require.Empty(t, m.reasons)
 		require.LessOrEqual(t, len(m.dials), 6)

@@ -25,6 +25,8 @@ type session struct {
 	*link
 	// wasBackup means that the controller was asked to be a backup, so the first Hello asks for a continuation.
 	isLastResort, wasBackup bool
+	// switchLag is Hello.switch_lag_ms.
+	switchLag time.Duration
 	// started is closed once the previous session has finished, and finished after this one's last write.
 	started, finished                          chan struct{}
 	background                                 sync.WaitGroup
@@ -79,7 +81,7 @@ func (s *session) newHello(isForBackup bool) *protocol.Hello {
 	hello := protocol.NewHello(a.config.Hypervisor, a.expectedEpoch)
 	hello.TunnelIp, hello.PhysicalNetworks = uint32(a.config.TunnelIP), a.config.PhysicalNetworks
 	hello.AcceptsPatches, hello.LastResort, hello.BuildVersion = encoding == SnapshotPatch, s.isLastResort, buildinfo.GetVersion()
-	hello.AcceptsDatagrams, hello.FollowsMismatch = true, a.needsFullSnapshot
+	hello.AcceptsDatagrams, hello.FollowsMismatch, hello.SwitchLagMs = true, a.needsFullSnapshot, uint32(s.switchLag.Milliseconds())
 	a.table.fillHello(hello, encoding != SnapshotFull && !a.needsFullSnapshot, isForBackup)
 	return hello
 }

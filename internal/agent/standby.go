@@ -3,6 +3,8 @@ package agent
 import (
 	"slices"
 	"time"
+
+	"github.com/nalora-cloud/holdfast/internal/protocol"
 )
 
 // This file has the selector's decisions about the other controllers while the master is healthy. See journal/zones.md.
@@ -71,7 +73,6 @@ func (s *selector) maintainStandby() {
 	if isReviewDue || len(s.contacts) > s.getStandbyCount() {
 		s.closeSpareContacts()
 	}
-	s.requestTransfer()
 	if !isReviewDue {
 		return
 	}
@@ -84,7 +85,11 @@ func (s *selector) maintainStandby() {
 		}
 		return
 	}
-	if s.master.isSwept() && (s.master.status.ShedsAgent || !s.isMasterBacklogged() && !s.isSaturationShared() || s.lacksPreferredContact()) {
+	// A standby that lagged along with the master has probably recovered with it, and is asked before it is replaced.
+	isOutdated := func(c *contact) bool {
+		return c.statusTime < s.faultEnd && s.isResponsive(c) && protocol.IsLagging(c.status.GetStaleness())
+	}
+	if s.master.isSwept() && !slices.ContainsFunc(s.contacts, isOutdated) && (!s.isMasterBacklogged() && !s.isSaturationShared() || s.lacksPreferredContact()) {
 		s.dialBetterStandby()
 	}
 	for _, c := range s.contacts {
@@ -140,7 +145,7 @@ func (s *selector) closeSpareContacts() {
 	}
 	for index := len(s.contacts) - 1; index >= 0; index-- {
 		c := s.contacts[index]
-		if c != first && c != last && (s.isResponsive(c) && !c.isRecovering() || last != nil && s.getPreference(c) >= s.getPreference(last) && !s.isMasterForeign()) {
+		if c != first && c != last && (s.isResponsive(c) && !c.status.IsSaturated || last != nil && s.getPreference(c) >= s.getPreference(last) && !s.isMasterForeign()) {
 			s.close(c, errEvicted, 0)
 		}
 	}

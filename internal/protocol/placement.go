@@ -42,12 +42,6 @@ type Controller struct {
 	Zone string
 }
 
-// CanUnweightedReplace reports whether the controllers without weight are enough to relieve all others when those are
-// saturated. Fewer would be saturated too, and the commits depend on them. See journal/saturation.md.
-func CanUnweightedReplace(weightedCount, controllerCount int) bool {
-	return 2*weightedCount < controllerCount
-}
-
 // RankControllers sorts controllers into hypervisor's order of preference, by
 // weighted rendezvous hashing. A controller that joins or leaves changes the
 // first choice of its own share of hypervisors only, and the hypervisors of a

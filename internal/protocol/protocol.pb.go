@@ -100,7 +100,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Query_Kind int32
@@ -160,7 +160,7 @@ func (x Query_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Query_Kind.Descriptor instead.
 func (Query_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Problem_Scope int32
@@ -218,7 +218,7 @@ func (x Problem_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Problem_Scope.Descriptor instead.
 func (Problem_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{21, 0}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Welcome opens a connection, and is repeated when the placement changes.
@@ -408,12 +408,10 @@ type Probe struct {
 	FirstBackup string `protobuf:"bytes,41,opt,name=first_backup,json=firstBackup,proto3" json:"first_backup,omitempty"`
 	// Version 4. On a standby connection: version, health and duplicate_identity are set, as in a session.
 	ReportsSwitch bool `protobuf:"varint,42,opt,name=reports_switch,json=reportsSwitch,proto3" json:"reports_switch,omitempty"`
-	// Version 4. On a standby connection: the agent would leave a saturated master for this controller.
+	// Version 4. On a standby connection: the agent would leave a saturated master for this controller. Only release 5 sets it.
 	RequestsTransfer bool `protobuf:"varint,43,opt,name=requests_transfer,json=requestsTransfer,proto3" json:"requests_transfer,omitempty"`
-	// Version 4. With requests_transfer: that master delivers no change in time.
-	HasFailedMaster bool `protobuf:"varint,44,opt,name=has_failed_master,json=hasFailedMaster,proto3" json:"has_failed_master,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
@@ -600,13 +598,6 @@ func (x *Probe) GetRequestsTransfer() bool {
 	return false
 }
 
-func (x *Probe) GetHasFailedMaster() bool {
-	if x != nil {
-		return x.HasFailedMaster
-	}
-	return false
-}
-
 // WriteReport assigns a part of a switch's writes to one controller process.
 // It is cumulative, so a lost or repeated report changes no total.
 type WriteReport struct {
@@ -756,7 +747,7 @@ type Status struct {
 	// Version 3. On a standby connection: a Hello would now get REASON_OVERLOADED, unless it has last_resort.
 	IsFull bool `protobuf:"varint,40,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	// On a standby connection: the controller is full, and its link or its present sessions are behind.
-	// An agent keeps a master that is only slow. Optional in version 3.
+	// It is an agent's last choice. Optional in version 3.
 	IsOverloaded bool `protobuf:"varint,41,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// On a standby connection: HashClusterID of the controller's incarnation, or 0 before it has a state. Optional in version 3.
 	ClusterHash uint64 `protobuf:"fixed64,42,opt,name=cluster_hash,json=clusterHash,proto3" json:"cluster_hash,omitempty"`
@@ -775,17 +766,23 @@ type Status struct {
 	IsIdle bool `protobuf:"varint,50,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
 	// Version 4. The controller's link is overloaded. Every segment from the agent costs it a packet, so the agent sends few.
 	IsCongested bool `protobuf:"varint,51,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
-	// Version 4. The controller advances, but lags because of its own work. That work would follow its
-	// agents, so without a verdict they leave only for a controller that has set accepts_transfer.
+	// Version 4. The controller lags because of its own work. An agent prefers the others.
 	IsSaturated bool `protobuf:"varint,52,opt,name=is_saturated,json=isSaturated,proto3" json:"is_saturated,omitempty"`
-	// Version 4. Most masters are saturated. A lag is then no reason to avoid a controller, or to dial another.
+	// Version 4. Most masters are saturated. A lag is then no reason to avoid a controller.
 	IsSaturationShared bool `protobuf:"varint,53,opt,name=is_saturation_shared,json=isSaturationShared,proto3" json:"is_saturation_shared,omitempty"`
-	// Version 4. The controller is slower than the others, and this agent is outside of the share that it can serve.
-	ShedsAgent bool `protobuf:"varint,54,opt,name=sheds_agent,json=shedsAgent,proto3" json:"sheds_agent,omitempty"`
-	// Version 4. The controller admits the agent's requested transfer now.
+	// Version 4. The answer to Probe.requests_transfer.
 	AcceptsTransfer bool `protobuf:"varint,55,opt,name=accepts_transfer,json=acceptsTransfer,proto3" json:"accepts_transfer,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Optional in version 4. How long this session's changes wait for the sender, outside of a snapshot or a large delta.
+	// On a standby connection: how long those of most sessions do, or their snapshots and large deltas if that is longer.
+	SendDelayMs uint32 `protobuf:"varint,56,opt,name=send_delay_ms,json=sendDelayMs,proto3" json:"send_delay_ms,omitempty"`
+	// Optional in version 4. With transfer_progress: about how many bytes of this session's snapshot or large delta have not been sent.
+	RemainingTransferSize uint64 `protobuf:"varint,57,opt,name=remaining_transfer_size,json=remainingTransferSize,proto3" json:"remaining_transfer_size,omitempty"`
+	// Optional in version 4. On a standby connection of a controller that lags: the others that have just reported a lag too.
+	OtherLags []*ControllerLag `protobuf:"bytes,58,rep,name=other_lags,json=otherLags,proto3" json:"other_lags,omitempty"`
+	// Optional in version 4. With is_overloaded: the controller heeds Hello.switch_lag_ms nevertheless.
+	AdmitsLateAgents bool `protobuf:"varint,59,opt,name=admits_late_agents,json=admitsLateAgents,proto3" json:"admits_late_agents,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -993,18 +990,92 @@ func (x *Status) GetIsSaturationShared() bool {
 	return false
 }
 
-func (x *Status) GetShedsAgent() bool {
-	if x != nil {
-		return x.ShedsAgent
-	}
-	return false
-}
-
 func (x *Status) GetAcceptsTransfer() bool {
 	if x != nil {
 		return x.AcceptsTransfer
 	}
 	return false
+}
+
+func (x *Status) GetSendDelayMs() uint32 {
+	if x != nil {
+		return x.SendDelayMs
+	}
+	return 0
+}
+
+func (x *Status) GetRemainingTransferSize() uint64 {
+	if x != nil {
+		return x.RemainingTransferSize
+	}
+	return 0
+}
+
+func (x *Status) GetOtherLags() []*ControllerLag {
+	if x != nil {
+		return x.OtherLags
+	}
+	return nil
+}
+
+func (x *Status) GetAdmitsLateAgents() bool {
+	if x != nil {
+		return x.AdmitsLateAgents
+	}
+	return false
+}
+
+// ControllerLag is how long a committed change waits until a controller sends it, by its own report.
+type ControllerLag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	LagMs         uint32                 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerLag) Reset() {
+	*x = ControllerLag{}
+	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerLag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerLag) ProtoMessage() {}
+
+func (x *ControllerLag) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerLag.ProtoReflect.Descriptor instead.
+func (*ControllerLag) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ControllerLag) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ControllerLag) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
 }
 
 // Suspect is a hint. It may be wrong or late.
@@ -1022,7 +1093,7 @@ type Suspect struct {
 
 func (x *Suspect) Reset() {
 	*x = Suspect{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1105,7 @@ func (x *Suspect) String() string {
 func (*Suspect) ProtoMessage() {}
 
 func (x *Suspect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[6]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1118,7 @@ func (x *Suspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspect.ProtoReflect.Descriptor instead.
 func (*Suspect) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Suspect) GetName() string {
@@ -1108,13 +1179,15 @@ type Hello struct {
 	PhysicalNetworks []string `protobuf:"bytes,65,rep,name=physical_networks,json=physicalNetworks,proto3" json:"physical_networks,omitempty"`
 	// Version 4. Unless 0, the history ID of switch_version. The Hello then lists no partitions, and asks a backup for a continuation.
 	ContinuedHistory uint64 `protobuf:"fixed64,40,opt,name=continued_history,json=continuedHistory,proto3" json:"continued_history,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Optional in version 4. With last_resort: how far the agent's switch is behind. A fresher controller admits it beyond its share.
+	SwitchLagMs   uint32 `protobuf:"varint,41,opt,name=switch_lag_ms,json=switchLagMs,proto3" json:"switch_lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1199,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[7]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1212,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hello) GetProtocolVersion() uint32 {
@@ -1275,6 +1348,13 @@ func (x *Hello) GetContinuedHistory() uint64 {
 	return 0
 }
 
+func (x *Hello) GetSwitchLagMs() uint32 {
+	if x != nil {
+		return x.SwitchLagMs
+	}
+	return 0
+}
+
 // Refusal rejects a Hello or ends a session.
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1289,7 +1369,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1381,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[8]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1394,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -1358,7 +1438,7 @@ type SketchRequest struct {
 
 func (x *SketchRequest) Reset() {
 	*x = SketchRequest{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1450,7 @@ func (x *SketchRequest) String() string {
 func (*SketchRequest) ProtoMessage() {}
 
 func (x *SketchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[9]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1463,7 @@ func (x *SketchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SketchRequest.ProtoReflect.Descriptor instead.
 func (*SketchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SketchRequest) GetPartitions() []*RequestedSketch {
@@ -1413,7 +1493,7 @@ type RequestedSketch struct {
 
 func (x *RequestedSketch) Reset() {
 	*x = RequestedSketch{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1505,7 @@ func (x *RequestedSketch) String() string {
 func (*RequestedSketch) ProtoMessage() {}
 
 func (x *RequestedSketch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[10]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1518,7 @@ func (x *RequestedSketch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestedSketch.ProtoReflect.Descriptor instead.
 func (*RequestedSketch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RequestedSketch) GetPartition() uint64 {
@@ -1472,7 +1552,7 @@ type Sketches struct {
 
 func (x *Sketches) Reset() {
 	*x = Sketches{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1564,7 @@ func (x *Sketches) String() string {
 func (*Sketches) ProtoMessage() {}
 
 func (x *Sketches) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[11]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1577,7 @@ func (x *Sketches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sketches.ProtoReflect.Descriptor instead.
 func (*Sketches) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Sketches) GetSketches() []*Sketch {
@@ -1518,7 +1598,7 @@ type Sketch struct {
 
 func (x *Sketch) Reset() {
 	*x = Sketch{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1610,7 @@ func (x *Sketch) String() string {
 func (*Sketch) ProtoMessage() {}
 
 func (x *Sketch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[12]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1623,7 @@ func (x *Sketch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sketch.ProtoReflect.Descriptor instead.
 func (*Sketch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sketch) GetPartition() uint64 {
@@ -1576,7 +1656,7 @@ type SnapshotBegin struct {
 
 func (x *SnapshotBegin) Reset() {
 	*x = SnapshotBegin{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1668,7 @@ func (x *SnapshotBegin) String() string {
 func (*SnapshotBegin) ProtoMessage() {}
 
 func (x *SnapshotBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[13]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1681,7 @@ func (x *SnapshotBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotBegin.ProtoReflect.Descriptor instead.
 func (*SnapshotBegin) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotBegin) GetCluster() string {
@@ -1656,7 +1736,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1748,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[14]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1761,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotEnd) GetCluster() string {
@@ -1752,7 +1832,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[15]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1844,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[15]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1857,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Delta) GetBaseVersion() uint64 {
@@ -1840,7 +1920,7 @@ type HistorySpan struct {
 
 func (x *HistorySpan) Reset() {
 	*x = HistorySpan{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[16]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1932,7 @@ func (x *HistorySpan) String() string {
 func (*HistorySpan) ProtoMessage() {}
 
 func (x *HistorySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[16]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1945,7 @@ func (x *HistorySpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistorySpan.ProtoReflect.Descriptor instead.
 func (*HistorySpan) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistorySpan) GetLastVersion() uint64 {
@@ -1901,7 +1981,7 @@ type BackupDelta struct {
 
 func (x *BackupDelta) Reset() {
 	*x = BackupDelta{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[17]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1993,7 @@ func (x *BackupDelta) String() string {
 func (*BackupDelta) ProtoMessage() {}
 
 func (x *BackupDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[17]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2006,7 @@ func (x *BackupDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDelta.ProtoReflect.Descriptor instead.
 func (*BackupDelta) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupDelta) GetClusterHash() uint64 {
@@ -1986,7 +2066,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[18]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2078,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[18]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2091,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Query) GetId() uint64 {
@@ -2100,7 +2180,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[19]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2192,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[19]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2205,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -2250,7 +2330,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[20]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2342,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[20]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2355,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Health) GetProblems() []*Problem {
@@ -2346,7 +2426,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_internal_protocol_protocol_proto_msgTypes[21]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2438,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_protocol_proto_msgTypes[21]
+	mi := &file_internal_protocol_protocol_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2451,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_protocol_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Problem) GetScope() Problem_Scope {
@@ -2410,7 +2490,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xa5\a\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xff\x06\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12'\n" +
 	"\x0frequests_return\x18\x02 \x01(\bR\x0erequestsReturn\x12\x18\n" +
@@ -2436,8 +2516,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\fbackup_epoch\x18( \x01(\x04R\vbackupEpoch\x12!\n" +
 	"\ffirst_backup\x18) \x01(\tR\vfirstBackup\x12%\n" +
 	"\x0ereports_switch\x18* \x01(\bR\rreportsSwitch\x12+\n" +
-	"\x11requests_transfer\x18+ \x01(\bR\x10requestsTransfer\x12*\n" +
-	"\x11has_failed_master\x18, \x01(\bR\x0fhasFailedMaster\"K\n" +
+	"\x11requests_transfer\x18+ \x01(\bR\x10requestsTransferJ\x04\b,\x10-\"K\n" +
 	"\vWriteReport\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\x06R\bledgerId\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
@@ -2445,7 +2524,7 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\x06Writes\x12\x12\n" +
 	"\x04adds\x18\x01 \x01(\x04R\x04adds\x12\x1a\n" +
 	"\bmodifies\x18\x02 \x01(\x04R\bmodifies\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xcc\a\n" +
+	"\adeletes\x18\x03 \x01(\x04R\adeletes\"\xff\b\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\rR\vstalenessMs\x12\x1d\n" +
@@ -2474,15 +2553,21 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\ais_idle\x182 \x01(\bR\x06isIdle\x12!\n" +
 	"\fis_congested\x183 \x01(\bR\visCongested\x12!\n" +
 	"\fis_saturated\x184 \x01(\bR\visSaturated\x120\n" +
-	"\x14is_saturation_shared\x185 \x01(\bR\x12isSaturationShared\x12\x1f\n" +
-	"\vsheds_agent\x186 \x01(\bR\n" +
-	"shedsAgent\x12)\n" +
-	"\x10accepts_transfer\x187 \x01(\bR\x0facceptsTransfer\"a\n" +
+	"\x14is_saturation_shared\x185 \x01(\bR\x12isSaturationShared\x12)\n" +
+	"\x10accepts_transfer\x187 \x01(\bR\x0facceptsTransfer\x12\"\n" +
+	"\rsend_delay_ms\x188 \x01(\rR\vsendDelayMs\x126\n" +
+	"\x17remaining_transfer_size\x189 \x01(\x04R\x15remainingTransferSize\x12B\n" +
+	"\n" +
+	"other_lags\x18: \x03(\v2#.holdfast.protocol.v1.ControllerLagR\totherLags\x12,\n" +
+	"\x12admits_late_agents\x18; \x01(\bR\x10admitsLateAgentsJ\x04\b6\x107\":\n" +
+	"\rControllerLag\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
+	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\"a\n" +
 	"\aSuspect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18\x03 \x01(\bR\tisStalled\"\xf1\x05\n" +
+	"is_stalled\x18\x03 \x01(\bR\tisStalled\"\x95\x06\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1e\n" +
 	"\n" +
@@ -2509,7 +2594,8 @@ const file_internal_protocol_protocol_proto_rawDesc = "" +
 	"\tlast_keys\x18  \x03(\x06R\blastKeys\x12\x1b\n" +
 	"\ttunnel_ip\x18< \x01(\aR\btunnelIp\x12+\n" +
 	"\x11physical_networks\x18A \x03(\tR\x10physicalNetworks\x12+\n" +
-	"\x11continued_history\x18( \x01(\x06R\x10continuedHistory\"\xe0\x02\n" +
+	"\x11continued_history\x18( \x01(\x06R\x10continuedHistory\x12\"\n" +
+	"\rswitch_lag_ms\x18) \x01(\rR\vswitchLagMs\"\xe0\x02\n" +
 	"\aRefusal\x12<\n" +
 	"\x06reason\x18\x01 \x01(\x0e2$.holdfast.protocol.v1.Refusal.ReasonR\x06reason\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2648,7 +2734,7 @@ func file_internal_protocol_protocol_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_protocol_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_protocol_protocol_proto_goTypes = []any{
 	(Refusal_Reason)(0),     // 0: holdfast.protocol.v1.Refusal.Reason
 	(Query_Kind)(0),         // 1: holdfast.protocol.v1.Query.Kind
@@ -2659,44 +2745,46 @@ var file_internal_protocol_protocol_proto_goTypes = []any{
 	(*WriteReport)(nil),     // 6: holdfast.protocol.v1.WriteReport
 	(*Writes)(nil),          // 7: holdfast.protocol.v1.Writes
 	(*Status)(nil),          // 8: holdfast.protocol.v1.Status
-	(*Suspect)(nil),         // 9: holdfast.protocol.v1.Suspect
-	(*Hello)(nil),           // 10: holdfast.protocol.v1.Hello
-	(*Refusal)(nil),         // 11: holdfast.protocol.v1.Refusal
-	(*SketchRequest)(nil),   // 12: holdfast.protocol.v1.SketchRequest
-	(*RequestedSketch)(nil), // 13: holdfast.protocol.v1.RequestedSketch
-	(*Sketches)(nil),        // 14: holdfast.protocol.v1.Sketches
-	(*Sketch)(nil),          // 15: holdfast.protocol.v1.Sketch
-	(*SnapshotBegin)(nil),   // 16: holdfast.protocol.v1.SnapshotBegin
-	(*SnapshotEnd)(nil),     // 17: holdfast.protocol.v1.SnapshotEnd
-	(*Delta)(nil),           // 18: holdfast.protocol.v1.Delta
-	(*HistorySpan)(nil),     // 19: holdfast.protocol.v1.HistorySpan
-	(*BackupDelta)(nil),     // 20: holdfast.protocol.v1.BackupDelta
-	(*Query)(nil),           // 21: holdfast.protocol.v1.Query
-	(*Reply)(nil),           // 22: holdfast.protocol.v1.Reply
-	(*Health)(nil),          // 23: holdfast.protocol.v1.Health
-	(*Problem)(nil),         // 24: holdfast.protocol.v1.Problem
+	(*ControllerLag)(nil),   // 9: holdfast.protocol.v1.ControllerLag
+	(*Suspect)(nil),         // 10: holdfast.protocol.v1.Suspect
+	(*Hello)(nil),           // 11: holdfast.protocol.v1.Hello
+	(*Refusal)(nil),         // 12: holdfast.protocol.v1.Refusal
+	(*SketchRequest)(nil),   // 13: holdfast.protocol.v1.SketchRequest
+	(*RequestedSketch)(nil), // 14: holdfast.protocol.v1.RequestedSketch
+	(*Sketches)(nil),        // 15: holdfast.protocol.v1.Sketches
+	(*Sketch)(nil),          // 16: holdfast.protocol.v1.Sketch
+	(*SnapshotBegin)(nil),   // 17: holdfast.protocol.v1.SnapshotBegin
+	(*SnapshotEnd)(nil),     // 18: holdfast.protocol.v1.SnapshotEnd
+	(*Delta)(nil),           // 19: holdfast.protocol.v1.Delta
+	(*HistorySpan)(nil),     // 20: holdfast.protocol.v1.HistorySpan
+	(*BackupDelta)(nil),     // 21: holdfast.protocol.v1.BackupDelta
+	(*Query)(nil),           // 22: holdfast.protocol.v1.Query
+	(*Reply)(nil),           // 23: holdfast.protocol.v1.Reply
+	(*Health)(nil),          // 24: holdfast.protocol.v1.Health
+	(*Problem)(nil),         // 25: holdfast.protocol.v1.Problem
 }
 var file_internal_protocol_protocol_proto_depIdxs = []int32{
 	4,  // 0: holdfast.protocol.v1.Welcome.controllers:type_name -> holdfast.protocol.v1.Placement
 	7,  // 1: holdfast.protocol.v1.Probe.writes:type_name -> holdfast.protocol.v1.Writes
 	6,  // 2: holdfast.protocol.v1.Probe.write_report:type_name -> holdfast.protocol.v1.WriteReport
-	23, // 3: holdfast.protocol.v1.Probe.health:type_name -> holdfast.protocol.v1.Health
-	9,  // 4: holdfast.protocol.v1.Status.suspects:type_name -> holdfast.protocol.v1.Suspect
-	0,  // 5: holdfast.protocol.v1.Refusal.reason:type_name -> holdfast.protocol.v1.Refusal.Reason
-	13, // 6: holdfast.protocol.v1.SketchRequest.partitions:type_name -> holdfast.protocol.v1.RequestedSketch
-	15, // 7: holdfast.protocol.v1.Sketches.sketches:type_name -> holdfast.protocol.v1.Sketch
-	19, // 8: holdfast.protocol.v1.Delta.earlier_histories:type_name -> holdfast.protocol.v1.HistorySpan
-	18, // 9: holdfast.protocol.v1.BackupDelta.delta:type_name -> holdfast.protocol.v1.Delta
-	1,  // 10: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
-	7,  // 11: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
-	23, // 12: holdfast.protocol.v1.Reply.health:type_name -> holdfast.protocol.v1.Health
-	24, // 13: holdfast.protocol.v1.Health.problems:type_name -> holdfast.protocol.v1.Problem
-	2,  // 14: holdfast.protocol.v1.Problem.scope:type_name -> holdfast.protocol.v1.Problem.Scope
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	24, // 3: holdfast.protocol.v1.Probe.health:type_name -> holdfast.protocol.v1.Health
+	10, // 4: holdfast.protocol.v1.Status.suspects:type_name -> holdfast.protocol.v1.Suspect
+	9,  // 5: holdfast.protocol.v1.Status.other_lags:type_name -> holdfast.protocol.v1.ControllerLag
+	0,  // 6: holdfast.protocol.v1.Refusal.reason:type_name -> holdfast.protocol.v1.Refusal.Reason
+	14, // 7: holdfast.protocol.v1.SketchRequest.partitions:type_name -> holdfast.protocol.v1.RequestedSketch
+	16, // 8: holdfast.protocol.v1.Sketches.sketches:type_name -> holdfast.protocol.v1.Sketch
+	20, // 9: holdfast.protocol.v1.Delta.earlier_histories:type_name -> holdfast.protocol.v1.HistorySpan
+	19, // 10: holdfast.protocol.v1.BackupDelta.delta:type_name -> holdfast.protocol.v1.Delta
+	1,  // 11: holdfast.protocol.v1.Query.kind:type_name -> holdfast.protocol.v1.Query.Kind
+	7,  // 12: holdfast.protocol.v1.Reply.writes:type_name -> holdfast.protocol.v1.Writes
+	24, // 13: holdfast.protocol.v1.Reply.health:type_name -> holdfast.protocol.v1.Health
+	25, // 14: holdfast.protocol.v1.Health.problems:type_name -> holdfast.protocol.v1.Problem
+	2,  // 15: holdfast.protocol.v1.Problem.scope:type_name -> holdfast.protocol.v1.Problem.Scope
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_protocol_proto_init() }
@@ -2710,7 +2798,7 @@ func file_internal_protocol_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_protocol_proto_rawDesc), len(file_internal_protocol_protocol_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,7 +93,6 @@ func (m *Probe) CloneVT() *Probe {
 	r.FirstBackup = m.FirstBackup
 	r.ReportsSwitch = m.ReportsSwitch
 	r.RequestsTransfer = m.RequestsTransfer
-	r.HasFailedMaster = m.HasFailedMaster
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -175,8 +174,10 @@ func (m *Status) CloneVT() *Status {
 	r.IsCongested = m.IsCongested
 	r.IsSaturated = m.IsSaturated
 	r.IsSaturationShared = m.IsSaturationShared
-	r.ShedsAgent = m.ShedsAgent
 	r.AcceptsTransfer = m.AcceptsTransfer
+	r.SendDelayMs = m.SendDelayMs
+	r.RemainingTransferSize = m.RemainingTransferSize
+	r.AdmitsLateAgents = m.AdmitsLateAgents
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -189,6 +190,13 @@ func (m *Status) CloneVT() *Status {
 		}
 		r.Suspects = tmpContainer
 	}
+	if rhs := m.OtherLags; rhs != nil {
+		tmpContainer := make([]*ControllerLag, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.OtherLags = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -197,6 +205,24 @@ func (m *Status) CloneVT() *Status {
 }
 
 func (m *Status) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ControllerLag) CloneVT() *ControllerLag {
+	if m == nil {
+		return (*ControllerLag)(nil)
+	}
+	r := new(ControllerLag)
+	r.Name = m.Name
+	r.LagMs = m.LagMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ControllerLag) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -238,6 +264,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.IsResumed = m.IsResumed
 	r.TunnelIp = m.TunnelIp
 	r.ContinuedHistory = m.ContinuedHistory
+	r.SwitchLagMs = m.SwitchLagMs
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -777,9 +804,6 @@ func (this *Probe) EqualVT(that *Probe) bool {
 	if this.RequestsTransfer != that.RequestsTransfer {
 		return false
 	}
-	if this.HasFailedMaster != that.HasFailedMaster {
-		return false
-	}
 	if this.DeferredVersion != that.DeferredVersion {
 		return false
 	}
@@ -932,10 +956,33 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.IsSaturationShared != that.IsSaturationShared {
 		return false
 	}
-	if this.ShedsAgent != that.ShedsAgent {
+	if this.AcceptsTransfer != that.AcceptsTransfer {
 		return false
 	}
-	if this.AcceptsTransfer != that.AcceptsTransfer {
+	if this.SendDelayMs != that.SendDelayMs {
+		return false
+	}
+	if this.RemainingTransferSize != that.RemainingTransferSize {
+		return false
+	}
+	if len(this.OtherLags) != len(that.OtherLags) {
+		return false
+	}
+	for i, vx := range this.OtherLags {
+		vy := that.OtherLags[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ControllerLag{}
+			}
+			if q == nil {
+				q = &ControllerLag{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.AdmitsLateAgents != that.AdmitsLateAgents {
 		return false
 	}
 	if this.SessionCount != that.SessionCount {
@@ -949,6 +996,28 @@ func (this *Status) EqualVT(that *Status) bool {
 
 func (this *Status) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Status)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ControllerLag) EqualVT(that *ControllerLag) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Name != that.Name {
+		return false
+	}
+	if this.LagMs != that.LagMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ControllerLag) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ControllerLag)
 	if !ok {
 		return false
 	}
@@ -1058,6 +1127,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		}
 	}
 	if this.ContinuedHistory != that.ContinuedHistory {
+		return false
+	}
+	if this.SwitchLagMs != that.SwitchLagMs {
 		return false
 	}
 	if this.TunnelIp != that.TunnelIp {
@@ -1776,18 +1848,6 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.HasFailedMaster {
-		i--
-		if m.HasFailedMaster {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.RequestsTransfer {
 		i--
 		if m.RequestsTransfer {
@@ -2098,6 +2158,46 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.AdmitsLateAgents {
+		i--
+		if m.AdmitsLateAgents {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.OtherLags) > 0 {
+		for iNdEx := len(m.OtherLags) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OtherLags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
+	if m.RemainingTransferSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingTransferSize))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.SendDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendDelayMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.AcceptsTransfer {
 		i--
 		if m.AcceptsTransfer {
@@ -2109,18 +2209,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xb8
-	}
-	if m.ShedsAgent {
-		i--
-		if m.ShedsAgent {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.IsSaturationShared {
 		i--
@@ -2342,6 +2430,51 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ControllerLag) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ControllerLag) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControllerLag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Name) > 0 {
+		i -= len(m.Name)
+		copy(dAtA[i:], m.Name)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Suspect) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2450,6 +2583,13 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe5
+	}
+	if m.SwitchLagMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SwitchLagMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.ContinuedHistory != 0 {
 		i -= 8
@@ -3705,9 +3845,6 @@ func (m *Probe) SizeVT() (n int) {
 	if m.RequestsTransfer {
 		n += 3
 	}
-	if m.HasFailedMaster {
-		n += 3
-	}
 	if m.DeferredVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeferredVersion))
 	}
@@ -3832,10 +3969,22 @@ func (m *Status) SizeVT() (n int) {
 	if m.IsSaturationShared {
 		n += 3
 	}
-	if m.ShedsAgent {
+	if m.AcceptsTransfer {
 		n += 3
 	}
-	if m.AcceptsTransfer {
+	if m.SendDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SendDelayMs))
+	}
+	if m.RemainingTransferSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemainingTransferSize))
+	}
+	if len(m.OtherLags) > 0 {
+		for _, e := range m.OtherLags {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.AdmitsLateAgents {
 		n += 3
 	}
 	if m.SessionCount != 0 {
@@ -3843,6 +3992,23 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.IsSample {
 		n += 3
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ControllerLag) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Name)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LagMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3934,6 +4100,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.ContinuedHistory != 0 {
 		n += 10
+	}
+	if m.SwitchLagMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SwitchLagMs))
 	}
 	if m.TunnelIp != 0 {
 		n += 6
@@ -5158,26 +5327,6 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequestsTransfer = bool(v != 0)
-		case 44:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasFailedMaster", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasFailedMaster = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeferredVersion", wireType)
@@ -5927,26 +6076,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSaturationShared = bool(v != 0)
-		case 54:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShedsAgent", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ShedsAgent = bool(v != 0)
 		case 55:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsTransfer", wireType)
@@ -5967,6 +6096,98 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsTransfer = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendDelayMs", wireType)
+			}
+			m.SendDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingTransferSize", wireType)
+			}
+			m.RemainingTransferSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingTransferSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 58:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherLags", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherLags = append(m.OtherLags, &ControllerLag{})
+			if err := m.OtherLags[len(m.OtherLags)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 59:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmitsLateAgents", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AdmitsLateAgents = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SessionCount", wireType)
@@ -6006,6 +6227,108 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSample = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ControllerLag) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ControllerLag: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ControllerLag: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Name = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMs", wireType)
+			}
+			m.LagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6705,6 +7028,25 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContinuedHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwitchLagMs", wireType)
+			}
+			m.SwitchLagMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SwitchLagMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TunnelIp", wireType)

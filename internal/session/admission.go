@@ -12,6 +12,8 @@ const (
 	// That covers the loss of two thirds of the others without a verdict.
 	shareFactor       = 3
 	spareSessionCount = 64
+	// masterlessLag is assumed for a last resort that states no lag.
+	masterlessLag = 4 * time.Second
 	// retryDelay is the advice in a refusal. Agents add their own backoff and jitter.
 	retryDelay = 250 * time.Millisecond
 
@@ -42,11 +44,27 @@ func (srv *Server) hasRoom(status *protocol.Status) bool {
 
 // keepsUp reports whether the controller is current, and sends its present agents' changes in time.
 func (srv *Server) keepsUp() bool {
-	return !srv.isLagging() && !srv.getLoad().IsSaturated && srv.sender.unsentAge < protocol.LagLimit && srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount
+	return !srv.isLagging() && !srv.IsSaturated() && srv.sender.unsentAge < protocol.LagLimit && srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount
 }
 
-// admitSession returns nil if the controller takes one more session. A full one still takes agents that have found no
-// other, one batch of Acquires at a time, but only while it keeps up and the masters do. The caller holds mutex.
+// isFresherThan reports whether the controller would serve the agent of hello sooner than its last master. An agent that has lost its
+// master states no lag. A whole fleet may be in that state, so those wait while the queue of snapshots is long.
+func (srv *Server) isFresherThan(hello *protocol.Hello) bool {
+	status := srv.getStatus()
+	status.SendDelayMs = srv.getSendDelayMs()
+	if hello.SwitchLagMs == 0 {
+		return protocol.IsFresher(status.GetLag(), masterlessLag) && srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount
+	}
+	return protocol.IsFresher(status.GetLag(), time.Duration(hello.SwitchLagMs)*time.Millisecond)
+}
+
+// admitTransfer answers an agent of release 5, which leaves a saturated master only with this consent. status is the answer.
+func (srv *Server) admitTransfer(status *protocol.Status) bool {
+	return !status.IsOverloaded && !status.Diverged && !srv.stopping.Load() && !protocol.IsLagging(status.GetLag()) && srv.returnLimiter.Allow()
+}
+
+// admitSession returns nil if the controller takes one more session. Its share is only a preference. A full controller takes every agent
+// whose switch it is fresher than, one batch of Acquires at a time. The caller holds mutex.
 func (srv *Server) admitSession(hello *protocol.Hello) *protocol.Refusal {
 	if len(hello.Hypervisor) > protocol.MaxHypervisorLength {
 		return &protocol.Refusal{
@@ -57,7 +75,7 @@ func (srv *Server) admitSession(hello *protocol.Hello) *protocol.Refusal {
 	if srv.hasRoom(srv.verdicts.Load()) || srv.sessions[hello.Hypervisor] != nil {
 		return nil
 	}
-	if hello.LastResort && srv.keepsUp() && !srv.getLoad().IsShared && len(srv.acquiring) < maxAcquireBatchSize {
+	if hello.LastResort && srv.isFresherThan(hello) && len(srv.acquiring) < maxAcquireBatchSize {
 		return nil
 	}
 	return &protocol.Refusal{

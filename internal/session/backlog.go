@@ -24,6 +24,8 @@ func (srv *Server) GetSendDelay() time.Duration { return time.Duration(srv.sende
 type lagState struct {
 	// transferStart is when the current large delta was first queued, and is zero during a snapshot.
 	transferStart time.Time
+	// awaitedSince is transferStart, or the start of the session during a snapshot.
+	awaitedSince time.Time
 	// unreported has samples of sentVersion that the switch has not reported, oldest first.
 	unreported []versionSample
 	// applyDelay is the age of the oldest of them at the last report.
@@ -62,11 +64,22 @@ func (c *connection) getUnsentSince() time.Time {
 	return c.scheduledTime
 }
 
+// getSendDelay returns for how long the changes that c has not been sent have waited for the sender. It requires Server.mutex.
+func (c *connection) getSendDelay(now time.Time) time.Duration {
+	if c.transferring || c.scheduledTime.IsZero() {
+		return 0
+	}
+	return max(0, now.Sub(c.scheduledTime)-c.server.sender.getPlannedDelay(now))
+}
+
 // measureBacklog requires Server.mutex.
 func (s *sender) measureBacklog(now time.Time) {
-	s.backlogAges, s.unsentAges = s.backlogAges[:0], s.unsentAges[:0]
+	s.backlogAges, s.unsentAges, s.transferAges = s.backlogAges[:0], s.unsentAges[:0], s.transferAges[:0]
 	plannedDelay := s.getPlannedDelay(now)
 	for _, c := range s.connections {
+		if c.transferring && c.state != stateEnded && !c.isSilent(now) {
+			s.transferAges = append(s.transferAges, now.Sub(c.lag.awaitedSince))
+		}
 		if c.state != stateStreaming || c.isSilent(now) {
 			continue
 		}
@@ -80,7 +93,10 @@ func (s *sender) measureBacklog(now time.Time) {
 	s.backlogAge.Store(int64(computePercentile(s.backlogAges, 90)))
 	s.tailBacklogAge.Store(int64(computePercentile(s.backlogAges, 99)))
 	s.hasSessions.Store(len(s.server.sessions) >= minLoadSessionCount)
-	s.unsentAge = computePercentile(s.unsentAges, 90)
+	s.unsentAge, s.transferAge = computePercentile(s.unsentAges, 90), 0
+	if len(s.transferAges) >= minLoadTransferCount {
+		s.transferAge = computePercentile(s.transferAges, 50)
+	}
 }
 
 // computePercentile sorts ages. It returns 0 if there are none.

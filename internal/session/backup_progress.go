@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/nalora-cloud/holdfast/internal/session/backup"
-	"github.com/nalora-cloud/holdfast/internal/session/saturation"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
@@ -114,7 +113,6 @@ func (s *backupState) findMaster(name string) *backedUpMaster {
 // recordPublication follows each batch of publications. The caller holds Server.mutex.
 func (srv *Server) recordPublication(now time.Time) {
 	s := &srv.backups
-	srv.load.publicationCount.Add(1)
 	s.isOffered.Store(srv.store != nil && srv.featureVersion >= backupFeatureVersion && srv.config.Backup.SendReport != nil && srv.config.Tuning.BackupPolicy.IsEnabled())
 	if !s.isOffered.Load() {
 		return
@@ -145,7 +143,7 @@ func (srv *Server) recordSentVersion(now time.Time) {
 }
 
 func (srv *Server) offersBackup() bool {
-	return srv.backups.isOffered.Load() && !srv.isLeaving() && srv.getLoad().Share == saturation.FullShare
+	return srv.backups.isOffered.Load() && !srv.isLeaving()
 }
 
 // ReceiveReport takes another controller's progress, and ignores any other packet. It does not wait for Server.mutex.

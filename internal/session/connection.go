@@ -52,6 +52,8 @@ type connection struct {
 	pathState
 	// hasTurn means that a transfer has begun, and does not wait for the budget.
 	hasTurn atomic.Bool
+	// remainingTransferSize is Status.remaining_transfer_size.
+	remainingTransferSize atomic.Uint64
 	// lastFrame is the time of the agent's last frame, or nil before the first.
 	lastFrame atomic.Pointer[time.Time]
 	// hasSentHello belongs to the goroutine that reads the connection.
@@ -82,8 +84,6 @@ type connection struct {
 	hasReportedTransfer, isKnownAsQueued bool
 	// hasPendingStatus makes a heartbeat due.
 	hasPendingStatus bool
-	// isShed is Status.sheds_agent of the last heartbeat.
-	isShed bool
 	// frames holds the encoded control frames that the sender has yet to send.
 	frames           []byte
 	lastStatus       time.Time
@@ -265,7 +265,7 @@ func (srv *Server) fillStatus(status *protocol.Status) *protocol.Status {
 	}
 	verdicts, load := srv.verdicts.Load(), srv.getLoad()
 	*status = protocol.Status{
-		IsSaturated:        load.IsSaturated && !load.IsStuck,
+		IsSaturated:        load.IsSaturated,
 		IsSaturationShared: load.IsSharedAt(staleness),
 		IsCongested:        srv.isLinkOverloaded.Load(),
 		BacklogMs:          uint32(backlog.Milliseconds()),

@@ -28,7 +28,7 @@ func (c *connection) isHeartbeatDue(now time.Time, status *protocol.Status) bool
 	case c.hasPendingStatus:
 	case age < protocol.HeartbeatInterval-tickInterval:
 		return false
-	case age >= c.getHeartbeatInterval(status)-tickInterval, c.isShed != c.isOutsideShare():
+	case age >= c.getHeartbeatInterval(status)-tickInterval:
 	default:
 		c.hasPendingStatus = !c.transferring && c.receiptVersion < srv.store.GetVersion() && srv.receiptLimiter.AllowN(now, 1)
 		return c.hasPendingStatus
@@ -72,11 +72,12 @@ func (c *connection) getHeartbeatInterval(status *protocol.Status) time.Duration
 
 // appendStatus completes status for c and appends it. The caller holds Server.mutex.
 func (c *connection) appendStatus(buffer []byte, status *protocol.Status, now time.Time) []byte {
-	c.lastStatus, c.hasPendingStatus, c.isShed = now, false, c.isOutsideShare()
-	status.ShedsAgent = c.isShed
+	c.lastStatus, c.hasPendingStatus = now, false
 	status.Nonce, status.Leaving, status.TransferProgress, status.IsTransferring = c.probe.Nonce, c.leaving, 0, false
+	status.RemainingTransferSize = 0
 	if c.transferring {
 		status.TransferProgress, status.IsTransferring = c.server.config.Egress.GetProgress(), c.hasTurn.Load()
+		status.RemainingTransferSize = c.remainingTransferSize.Load()
 	} else if c.state == stateAcquiring && c.server.packetLimiter.IsOverloaded() {
 		status.TransferProgress = 1 // The Acquire is queued too. The value is constant, so the agent's progress timeout runs.
 	}

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
-	"github.com/nalora-cloud/holdfast/internal/session/saturation"
 	"github.com/nalora-cloud/holdfast/internal/transport/lossrepair"
 	"github.com/nalora-cloud/holdfast/internal/transport/tcpinfo"
 )
@@ -17,8 +16,8 @@ import (
 const (
 	// A new connection takes about that many of the controller's packets.
 	packetsPerHandshake = 16
-	// A saturated controller accepts connections that many times more slowly, and still more slowly while it sheds agents.
-	saturatedHandshakeDivisor, sheddingHandshakeDivisor = 4, 16
+	// A saturated controller accepts connections that many times more slowly.
+	saturatedHandshakeDivisor = 4
 	// maxAcceptDelay bounds the wait in the listener's queue, which leaves a handshake 2 s of the agent's timeout.
 	// The queue would otherwise grow to that timeout, and every turn would go to a connection that is about to close.
 	maxAcceptDelay = 3 * time.Second
@@ -41,10 +40,7 @@ func (srv *Server) observeLink(now time.Time) {
 			srv.config.ReportOverload(isFillingLink)
 		}
 	}
-	switch load := srv.getLoad(); {
-	case load.IsSaturated && load.Share < saturation.FullShare:
-		handshakeRate = min(handshakeRate, getPeakHandshakeRate()/sheddingHandshakeDivisor)
-	case load.IsSaturated:
+	if srv.IsSaturated() {
 		handshakeRate = min(handshakeRate, getPeakHandshakeRate()/saturatedHandshakeDivisor)
 	}
 	srv.handshakeLimiter.SetLimit(handshakeRate)

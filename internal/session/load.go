@@ -6,46 +6,37 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-	"golang.org/x/time/rate"
-
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/session/backup"
 	"github.com/nalora-cloud/holdfast/internal/session/saturation"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
-// This file measures the controller's lag, and admits the agents that leave a saturated master. It
-// does not use Server.mutex, which is what a saturated controller waits for. See journal/saturation.md.
+// This file measures the controller's lag. It does not use Server.mutex, which is what a saturated controller waits for. See journal/saturation.md.
 
 const (
 	// The unsent changes of fewer than minLoadSessionCount sessions show their paths, and not the controller's load.
-	minLoadSessionCount = 32
-	// A controller with spare capacity admits transferRate agents per second, which is slow enough for its lag to end
-	// that in time. One without admits failedTransferRate, which serves the few whose own path has failed.
-	transferRate, failedTransferRate = 200, 5
-	// A controller has many arrivals while it starts a session for every arrivalDivisor of them in a second.
-	arrivalDivisor = 10
-	// saturationFeatureVersion is active only once every controller admits transfers.
+	// The same holds for fewer than minLoadTransferCount snapshots and large deltas.
+	minLoadSessionCount, minLoadTransferCount = 32, 4
+	// saturationFeatureVersion is active only once every controller reports its load.
 	saturationFeatureVersion = 5
 )
 
 type loadState struct {
-	state                                  atomic.Pointer[saturation.State]
-	lastScan                               atomic.Pointer[scanSample]
-	publicationCount                       atomic.Uint64
-	hasSpareCapacity, admitsReturns        atomic.Bool
-	transferLimiter, failedTransferLimiter *rate.Limiter
+	state    atomic.Pointer[saturation.State]
+	lastScan atomic.Pointer[scanSample]
+	// sendDelay and otherLags are for the Status of a standby connection.
+	sendDelay     atomic.Int64
+	otherLags     atomic.Pointer[[]*protocol.ControllerLag]
+	admitsReturns atomic.Bool
 }
 
 // scanSample is what the sender has measured under Server.mutex.
 type scanSample struct {
-	measuredAt time.Time
-	unsentAge  time.Duration
+	measuredAt             time.Time
+	unsentAge, transferAge time.Duration
 	// isEnabled means that saturationFeatureVersion is active.
 	isEnabled bool
-	// canUnweightedReplace is protocol.CanUnweightedReplace for the placement.
-	canUnweightedReplace       bool
-	sessionCount, startedCount uint64
 }
 
 // reportedLoad is another controller's load.
@@ -67,9 +58,9 @@ func (l *reportedLoad) get() saturation.Load {
 }
 
 func (s *loadState) initialize() {
-	s.state.Store(&saturation.State{Share: saturation.FullShare})
+	s.state.Store(&saturation.State{})
 	s.lastScan.Store(&scanSample{measuredAt: time.Now()})
-	s.transferLimiter, s.failedTransferLimiter = rate.NewLimiter(transferRate, transferRate/10), rate.NewLimiter(failedTransferRate, failedTransferRate)
+	s.otherLags.Store(new([]*protocol.ControllerLag))
 }
 
 func (srv *Server) getLoad() *saturation.State { return srv.load.state.Load() }
@@ -81,60 +72,39 @@ func (srv *Server) GetMasterLags() (median, highest time.Duration) {
 	return load.MedianLag, load.MaxLag
 }
 
-// GetSaturation returns whether the controller lags because of its own work, and the part of its weight, from 0 to 1, that it serves. It takes no lock.
-func (srv *Server) GetSaturation() (isSaturated bool, share float64) {
-	load := srv.getLoad()
-	return load.IsSaturated, float64(load.Share) / saturation.FullShare
-}
+// IsSaturated reports whether the controller lags because of its own work. It takes no lock.
+func (srv *Server) IsSaturated() bool { return srv.getLoad().IsSaturated }
 
 // recordScan requires Server.mutex.
 func (srv *Server) recordScan(now time.Time, unsentAge time.Duration) {
 	if len(srv.sessions) < minLoadSessionCount {
 		unsentAge = 0
 	}
-	weightedCount := 0
-	for _, controller := range srv.placement {
-		if controller.Weight > 0 {
-			weightedCount++
-		}
-	}
-	srv.load.lastScan.Store(&scanSample{
-		now, unsentAge, srv.featureVersion >= saturationFeatureVersion, protocol.CanUnweightedReplace(weightedCount, len(srv.placement)),
-		uint64(len(srv.sessions)), srv.statistics.SessionsStarted,
-	})
+	srv.load.lastScan.Store(&scanSample{now, unsentAge, srv.sender.transferAge, srv.featureVersion >= saturationFeatureVersion})
 }
 
 // sampleLoad runs until ctx ends.
 func (srv *Server) sampleLoad(ctx context.Context) {
 	s := &srv.load
 	var tracker saturation.Tracker
-	var publicationCount uint64
-	// startedCounts has the samples of the last second.
-	startedCounts := make([]uint64, time.Second/saturation.SampleInterval)
-	for progressAt := time.Now(); wait.Sleep(ctx, saturation.SampleInterval) == nil; {
+	for wait.Sleep(ctx, saturation.SampleInterval) == nil {
 		now, scan := time.Now(), s.lastScan.Load()
 		var backlog, applyBacklog time.Duration
 		if srv.config.GetBacklog != nil {
 			backlog, applyBacklog = srv.config.GetBacklog()
 		}
-		if count := s.publicationCount.Load(); count != publicationCount || applyBacklog == 0 {
-			publicationCount, progressAt = count, now
-		}
 		// A scan that is overdue waits for the lock, like the changes.
 		unsentAge := scan.unsentAge + max(0, now.Sub(scan.measuredAt)-2*protocol.HeartbeatInterval)
-		startedCounts = append(startedCounts[1:], scan.startedCount)
-		sample := saturation.Sample{
-			HasArrivals: scan.startedCount-startedCounts[0] > scan.sessionCount/arrivalDivisor,
-			Lag:         backlog + unsentAge, StuckDuration: now.Sub(progressAt), HasWeight: !srv.isLeaving(), Others: srv.listOtherLoads(now),
-		}
+		s.sendDelay.Store(int64(max(unsentAge, scan.transferAge)))
+		s.otherLags.Store(new(srv.listOtherLags(now)))
+		sample := saturation.Sample{Lag: backlog + unsentAge, HasWeight: !srv.isLeaving(), Others: srv.listOtherLoads(now)}
 		if scan.isEnabled {
-			sample.LocalLag, sample.ApplyLag = applyBacklog+unsentAge, applyBacklog
+			sample.LocalLag = applyBacklog + unsentAge
 		}
 		state := tracker.Update(now, sample)
 		s.state.Store(state)
 		isInTime := !state.IsSaturated && sample.LocalLag <= saturation.MaxLag
 		hasShortQueue := srv.config.Egress.GetStatistics().WaitingCount < spareSessionCount
-		s.hasSpareCapacity.Store(isInTime && hasShortQueue && !srv.isLinkOverloaded.Load())
 		s.admitsReturns.Store(hasShortQueue && (isInTime || state.IsAheadOfMedian()))
 		if state.IsSaturated && srv.config.ReportSaturation != nil {
 			srv.config.ReportSaturation()
@@ -151,31 +121,25 @@ func (srv *Server) listOtherLoads(now time.Time) (loads []saturation.Load) {
 	return loads
 }
 
-// hasSpareCapacity reports whether the controller can serve an agent that has a master already.
-func (srv *Server) hasSpareCapacity() bool { return srv.load.hasSpareCapacity.Load() }
+// listOtherLags returns Status.other_lags. It omits a controller whose reports have ended, which an agent must ask itself.
+func (srv *Server) listOtherLags(now time.Time) (lags []*protocol.ControllerLag) {
+	for name, value := range srv.backups.masters.Range {
+		m := value.(*backedUpMaster)
+		if lag := m.load.get().Lag; lag >= protocol.MinReportedLag && m.GetSilence(now) < 2*backup.MaxReportInterval {
+			lags = append(lags, &protocol.ControllerLag{Name: name.(string), LagMs: uint32(lag.Milliseconds())})
+		}
+	}
+	return lags
+}
+
+// getSendDelayMs returns Status.send_delay_ms for a standby connection. It takes no lock.
+func (srv *Server) getSendDelayMs() uint32 {
+	return uint32(time.Duration(srv.load.sendDelay.Load()).Milliseconds())
+}
 
 // sharesSaturation reports whether the controller lags as most masters do.
 func (srv *Server) sharesSaturation() bool {
 	staleness, _ := srv.config.GetReplicaLag()
 	load := srv.getLoad()
 	return load.IsSaturated && load.IsSharedAt(staleness)
-}
-
-// isOutsideShare reports whether the controller is too slow to be the master of c's agent.
-func (c *connection) isOutsideShare() bool {
-	load := c.server.getLoad()
-	// The seed makes the hash independent of the agent's ranking, and of other controllers' shares.
-	return load.Share < saturation.FullShare && !load.Keeps(xxh3.HashStringSeed(c.hypervisor, c.server.processID))
-}
-
-// admitTransfer decides on probe.RequestsTransfer. status is the answer.
-func (srv *Server) admitTransfer(probe *protocol.Probe, status *protocol.Status) bool {
-	isFull := status.IsFull && (!probe.HasFailedMaster || status.IsSaturationShared && !srv.load.lastScan.Load().canUnweightedReplace)
-	switch {
-	case isFull, status.Leaving && !probe.HasFailedMaster, status.ShedsAgent, status.Diverged, srv.stopping.Load(), protocol.IsLagging(status.GetStaleness()):
-		return false
-	case srv.hasSpareCapacity():
-		return srv.load.transferLimiter.Allow()
-	}
-	return probe.HasFailedMaster && !protocol.IsLagging(srv.getLoad().Lag) && srv.load.failedTransferLimiter.Allow()
 }

@@ -280,6 +280,7 @@ func (r *round) appendSessionFrames(c *connection, now time.Time, status *protoc
 	}
 	srv := r.server
 	statusDue := c.isHeartbeatDue(now, status)
+	status.SendDelayMs = uint32(c.getSendDelay(now).Milliseconds())
 	if !srv.isLeaving() {
 		c.leaving = false
 	} else if !c.leaving && srv.leaveLimiter.AllowN(now, 1) {
@@ -322,7 +323,7 @@ func (c *connection) admitChanges(now time.Time, hasBudget bool) bool {
 		c.server.sender.changes.remove(c)
 		return false
 	case c.subscriber.IsLarge():
-		c.transferring, c.lag.transferStart = true, now
+		c.transferring, c.lag.transferStart, c.lag.awaitedSince = true, now, now
 		go c.server.transfer(c, causeLargeDelta, c.subscriber.GetQueuedSize(), 1, c.server.takeLargeDelta)
 	case !hasBudget && c.subscriber.HasChanges():
 		c.schedule()

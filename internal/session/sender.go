@@ -50,9 +50,11 @@ type sender struct {
 	lossProbes [repairClassCount]timedQueue
 	// unsentAge is backlogAge without the time that the switches take.
 	unsentAge time.Duration
-	pacer     egress.Pacer
-	tenants   egress.TenantTable
-	heavyLoad heavyLoad
+	// transferAge is the median age of the snapshots and large deltas that have not been sent.
+	transferAge time.Duration
+	pacer       egress.Pacer
+	tenants     egress.TenantTable
+	heavyLoad   heavyLoad
 	// activeWriterCount counts the writers that have a round.
 	activeWriterCount int
 	// isThrottled means that changes wait for the budget, and that timer is set. New ones then wake no writer.
@@ -63,10 +65,10 @@ type sender struct {
 	unscannedCount               int
 	isUnhealthy, announcesHealth bool
 	// mayOverflow means that the link is overloaded, or shows the first signs of that.
-	mayOverflow             bool
-	lastHealthChange        time.Time
-	nextScan, nextBacklog   time.Time
-	backlogAges, unsentAges []time.Duration
+	mayOverflow                           bool
+	lastHealthChange                      time.Time
+	nextScan, nextBacklog                 time.Time
+	backlogAges, unsentAges, transferAges []time.Duration
 }
 
 func newSender(server *Server) *sender {

@@ -35,6 +35,13 @@ func (t *transferContent) appendNext(buffer []byte, size int) (frames []byte, is
 	return append(buffer, t.last...), true
 }
 
+func (t *transferContent) getRemainingSize() (size uint64) {
+	for _, chunk := range t.chunks {
+		size += uint64(len(chunk))
+	}
+	return size
+}
+
 // startSnapshot appends the snapshot of c's new session if it is as short as a failover's, and otherwise starts its transfer.
 // It leaves awaitsSnapshot set if the snapshot waits for the budget.
 // A goroutine for each would wait four times for the lock, behind hundreds of others. The caller holds Server.mutex.

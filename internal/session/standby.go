@@ -93,7 +93,7 @@ func (c *connection) answerProbe(probe *protocol.Probe) error {
 	status.Diverged = probe.SwitchHistory != 0 && probe.SwitchHistory != uint64(srv.getHistoryID(probe.SwitchVersion))
 	status.AcceptsReturn = probe.RequestsReturn && !status.Leaving && !status.IsFull && !status.Diverged && status.CurrentMs > 0 && !status.IsSuspected(srv.config.Name) &&
 		srv.holdDown.getStableDuration(time.Now()) >= srv.config.Tuning.HoldDown && srv.load.admitsReturns.Load() && srv.returnLimiter.Allow()
-	status.AcceptsTransfer = probe.RequestsTransfer && srv.admitTransfer(probe, status)
+	status.AcceptsTransfer = probe.RequestsTransfer && srv.admitTransfer(status)
 	_, err := c.tls.Write(srv.encodeStandbyStatus(status))
 	c.standby.mutex.Unlock()
 	c.transport.waitUntilDrained()
@@ -109,14 +109,15 @@ func (srv *Server) encodeStandbyStatus(status *protocol.Status) []byte {
 func (c *connection) getStandbyStatus() *protocol.Status {
 	srv := c.server
 	status := srv.getStatus()
-	status.OffersBackup = srv.offersBackup()
+	status.OffersBackup, status.SendDelayMs = srv.offersBackup(), srv.getSendDelayMs()
+	if status.GetLag() >= protocol.MinReportedLag {
+		status.OtherLags = *srv.load.otherLags.Load()
+	}
 	if request := c.binding.Load().getRequest(); request != nil && request.master.IsReporting(time.Now()) && !srv.backups.lacksCapacity.Load() {
 		status.BackupEpoch = request.epoch
 	}
 	status.Leaving, status.IsFull, status.IsOverloaded = srv.isLeaving(), srv.isFull.Load(), srv.isOverloaded.Load()
-	status.ShedsAgent = c.isOutsideShare()
-	status.IsFull = status.IsFull || status.ShedsAgent
-	status.IsOverloaded = status.IsOverloaded || status.IsFull && (status.IsSaturated || status.IsSaturationShared)
+	status.AdmitsLateAgents = status.IsOverloaded
 	if srv.hasState.Load() {
 		status.ClusterHash = protocol.HashClusterID(srv.config.GetClusterID())
 	}

@@ -52,6 +52,7 @@ func (srv *Server) takeLargeDelta(c *connection) *transferContent {
 func (srv *Server) transfer(c *connection, reason cause, size, weight int, take func(*connection) *transferContent) bool {
 	turns := srv.config.Egress.NewTransfer(c.transport.socket, size, weight)
 	turns.IsReceiverSilent = c.isSilent
+	c.remainingTransferSize.Store(uint64(size))
 	var content *transferContent
 	for isLast := false; !isLast; {
 		c.transport.waitUntilDrained()
@@ -70,6 +71,7 @@ func (srv *Server) transfer(c *connection, reason cause, size, weight int, take 
 		buffer := transferBuffers.Get().(*[]byte)
 		*buffer, isLast = content.appendNext((*buffer)[:0], turns.GetSliceSize())
 		isWritten := c.write(*buffer)
+		c.remainingTransferSize.Store(content.getRemainingSize())
 		srv.traffic.addMessage(reason, len(*buffer))
 		srv.sender.pacer.ChargePackets(countPackets(len(*buffer)))
 		turns.EndTurn(len(*buffer))

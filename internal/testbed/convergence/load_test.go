@@ -162,12 +162,16 @@ func (l *load) getDueVersion(age time.Duration) (version uint64, unacknowledgedC
 	return version, unacknowledgedCount
 }
 
-// getMaxLatency returns the longest wait for an acknowledgement among the changes since start.
+// getMaxLatency returns the longest wait for an acknowledgement among the changes since start, including a wait that has not ended.
 func (l *load) getMaxLatency(start time.Time) (latency time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, c := range l.changes {
-		if c.startedAt.After(start) {
+		switch {
+		case !c.startedAt.After(start):
+		case c.version == 0:
+			latency = max(latency, time.Since(c.startedAt))
+		default:
 			latency = max(latency, c.latency)
 		}
 	}

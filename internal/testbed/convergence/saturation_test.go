@@ -21,15 +21,20 @@ func simulateWithCPUCosts(t *testing.T, test func(w *world, masters []*controlle
 		size := intentSize{hypervisorCount: agentsPerMaster * masterCount, networkCount: 2, portsPerNetwork: agentsPerMaster * masterCount}
 		w := newWorld(t, shape{voterCount: voterCount, nonVoterCount: masterCount, hasCPUCosts: true}, size, directory)
 		defer w.network.Close()
-		w.start()
-		w.startAgents()
-		time.Sleep(3 * time.Second) // The agents connect to their standbys.
-		setSlowdown(1, w.controllers...)
-		w.load.interval.Store(int64(steadyInterval))
-		go w.load.run(t.Context())
-		time.Sleep(2 * time.Second)
+		w.startWithCPUCosts()
 		test(w, w.controllers[voterCount:])
 	})
+}
+
+// startWithCPUCosts returns once the cluster is steady under a change in each steadyInterval.
+func (w *world) startWithCPUCosts() {
+	w.start()
+	w.startAgents()
+	time.Sleep(3 * time.Second) // The agents connect to their standbys.
+	setSlowdown(1, w.controllers...)
+	w.load.interval.Store(int64(steadyInterval))
+	go w.load.run(w.t.Context())
+	time.Sleep(2 * time.Second)
 }
 
 func setSlowdown(factor float64, controllers ...*controllerNode) {
@@ -86,6 +91,17 @@ func (w *world) getDeliveryDelay() time.Duration {
 	return 0
 }
 
+// assertRecovery follows a saturation of all masters. The voters are fresher at first, and so take agents.
+func (w *world) assertRecovery(saturated, drained observation) {
+	assert.Less(w.t, max(saturated.maxDelay, drained.maxDelay), deliveryBound)
+	assert.Less(w.t, drained.lastDelay, 200*time.Millisecond)
+	w.observe(4 * time.Second)
+	steady := w.observe(time.Second)
+	assert.Zero(w.t, steady.moveCount+steady.maxVoterAgentCount, "moves and agents of a voter after the recovery")
+	electionCount, _ := w.elections.getLatest()
+	assert.Equal(w.t, 1, electionCount, "elections")
+}
+
 func TestSaturationOfAllMastersEndsByItself(t *testing.T) {
 	simulateWithCPUCosts(t, func(w *world, _ []*controllerNode) {
 		setSlowdown(8, w.controllers...) // As in a burst, an agent costs a voter as much as a master.
@@ -93,10 +109,7 @@ func TestSaturationOfAllMastersEndsByItself(t *testing.T) {
 		setSlowdown(1, w.controllers...)
 		drained := w.observe(10 * time.Second)
 		assert.Greater(t, saturated.maxDelay, 3*time.Second, "the masters were not saturated")
-		assert.Zero(t, saturated.electionCount+drained.electionCount, "elections")
-		assert.Zero(t, max(saturated.maxVoterAgentCount, drained.maxVoterAgentCount), "agents of a voter")
-		assert.Less(t, saturated.moveCount+drained.moveCount, len(w.hypervisors)/4, "moves")
-		assert.Less(t, drained.lastDelay, 200*time.Millisecond)
+		w.assertRecovery(saturated, drained)
 	})
 }
 
@@ -104,15 +117,11 @@ func TestMasterThatFailsWhileAllAreSaturatedIsReplacedByAnotherMaster(t *testing
 	simulateWithCPUCosts(t, func(w *world, masters []*controllerNode) {
 		setSlowdown(4, w.controllers...)
 		w.observe(3 * time.Second)
-		lostCount := w.countAgents(masters[0])
 		w.network.AddFilter(isCrossing(getHosts(masters[:1])))
 		saturated := w.observe(3 * time.Second)
 		setSlowdown(1, w.controllers...)
 		drained := w.observe(10 * time.Second)
-		assert.Zero(t, saturated.electionCount+drained.electionCount, "elections")
-		assert.Zero(t, max(saturated.maxVoterAgentCount, drained.maxVoterAgentCount), "agents of a voter")
-		assert.Less(t, saturated.moveCount+drained.moveCount, lostCount+len(w.hypervisors)/4, "moves")
-		assert.Less(t, drained.lastDelay, 200*time.Millisecond)
+		w.assertRecovery(saturated, drained)
 	})
 }
 
@@ -126,7 +135,7 @@ func TestStarvedMasterShedsAgentsAndRegainsThem(t *testing.T) {
 		assert.Less(t, shedding.lastDelay, 200*time.Millisecond)
 		assert.LessOrEqual(t, w.countAgents(starved), firstCount/2)
 		for _, h := range w.hypervisors {
-			assert.Contains(t, []string{"", "shed"}, h.getAgentStatus().LeaveReason, h.name)
+			assert.Contains(t, []string{"", "stale"}, h.getAgentStatus().LeaveReason, h.name)
 		}
 		setSlowdown(1, starved)
 		recovery := w.observe(20 * time.Second)

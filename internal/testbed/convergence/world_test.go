@@ -11,7 +11,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -103,6 +106,16 @@ type controllerNode struct {
 	isVoter bool
 	// cpu is nil if computation takes no time.
 	cpu *cpuModel
+	// syncDuration is the time that each sync of a file takes.
+	syncDuration atomic.Int64
+}
+
+// delaySync implements errorfs.InjectorFunc.
+func (c *controllerNode) delaySync(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+		time.Sleep(time.Duration(c.syncDuration.Load()))
+	}
+	return nil
 }
 
 func (w *world) createControllers(voterCount, nonVoterCount int) {
@@ -130,7 +143,7 @@ func (c *controllerNode) start() {
 		APIAddress: c.getAddress(apiPort), PeerAddress: c.getAddress(peerPort), AgentAddress: c.getAddress(agentPort),
 		MaxConcurrentWrites: controller.DefaultMaxConcurrentWrites, Logger: logger, AuditLogger: slog.New(slog.DiscardHandler),
 		AuditLog:           logbuffer.NewAuditLog(nil, logbuffer.NewLazyFile(os.DevNull, 0), logbuffer.NewWriter(io.Discard)),
-		GetDroppedLogCount: func() uint64 { return 0 }, OnStarted: func() {},
+		GetDroppedLogCount: func() uint64 { return 0 }, OnStarted: func() {}, FileSystem: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(c.delaySync)),
 	}
 	for _, peer := range c.controllers {
 		config.Seeds = append(config.Seeds, peer.getAddress(peerPort))

@@ -19,50 +19,40 @@ func (m *model) saturate(weightedCount int, complete func(*modelConnection)) {
 	}
 }
 
-func TestSharedSaturationCostsNoMoveAndNoDial(t *testing.T) {
+// The voters have no agents, so no report shows their lag.
+func TestSaturationOfAllControllersCostsNoMoveAndNoDialOfAMaster(t *testing.T) {
 	runWithSeeds(t, 10, func(t *testing.T, seed uint64) {
 		m := newUnweightedVoterModel(t, seed, 20_000, 5, 15)
-		m.saturate(15, func(*modelConnection) {})
+		m.saturate(15, m.reportOtherLags)
+		m.setBehavior(15, 20, behaviorExecuting)
 		m.runFor(time.Minute)
 		require.Empty(t, m.reasons)
-		require.Empty(t, m.dials)
+		for _, c := range m.selector.candidates[:15] {
+			require.NotContains(t, m.dials, c.Name)
+		}
+		require.LessOrEqual(t, len(m.dials)*20_000/5/60, fleetDialRate)
 	})
 }
 
-func TestVotersThatOutnumberSaturatedMastersTakeTheAgentsThatTheyAdmit(t *testing.T) {
-	m, admitsTransfers := newUnweightedVoterModel(t, 1, 100, 3, 2), false
-	m.saturate(2, func(c *modelConnection) { c.status.AcceptsTransfer = admitsTransfers && c.Weight == 0 })
-	m.runFor(20 * time.Second)
-	require.Empty(t, m.reasons)
-	admitsTransfers = true
-	m.waitUntil(2*time.Second, m.isServedByLastChoice)
+func TestVoterTakesTheAgentOfASaturatedMasterUntilThatHasRecovered(t *testing.T) {
+	m := newUnweightedVoterModel(t, 1, 100, 3, 4)
+	m.saturate(4, m.reportOtherLags)
+	m.waitUntil(3*time.Second, m.isServedByLastChoice)
 	m.runFor(20 * time.Second)
 	require.Len(t, m.hellos, 1, "the agent has returned to a saturated master")
+	m.completeStatus = nil
+	m.setBehavior(0, 4, behaviorHealthy)
+	m.waitUntil(2*time.Second, m.isServed)
 }
 
 func TestCrashUnderSharedSaturationMovesToTheStandbyAtOnce(t *testing.T) {
 	m := newUnweightedVoterModel(t, 1, 20_000, 5, 15)
-	m.saturate(15, func(*modelConnection) {})
+	m.saturate(15, m.reportOtherLags)
+	m.setBehavior(15, 20, behaviorExecuting)
 	m.runFor(5 * time.Second)
 	m.setBehavior(0, 1, behaviorStopped)
 	m.advanceTick()
 	require.Equal(t, []string{m.selector.candidates[1].Name}, m.hellos)
-}
-
-func TestShedAgentLeavesOnlyWhenItIsAdmitted(t *testing.T) {
-	m, admitsTransfers := newSteadyModel(t, 1, 5), false
-	slow := m.selector.candidates[0]
-	m.completeStatus = func(c *modelConnection) {
-		c.status.ShedsAgent, c.status.IsFull, c.status.AcceptsTransfer = c.candidate == slow, c.candidate == slow && !c.hasHello, admitsTransfers && c.candidate != slow
-	}
-	m.runFor(10 * time.Second)
-	require.Empty(t, m.reasons)
-	admitsTransfers = true
-	m.waitUntil(2*transferInterval, func() bool { return len(m.reasons) > 0 })
-	m.runFor(time.Minute)
-	require.Equal(t, []error{errShed}, m.reasons)
-	require.Equal(t, []string{m.selector.candidates[1].Name}, m.hellos)
-	require.LessOrEqual(t, len(m.dials), 2, "the agent keeps its connection to the slow controller")
 }
 
 func TestStayWithTheOnlyStalledMasterGrowsWithTheCluster(t *testing.T) {
@@ -87,21 +77,6 @@ func TestStayWithTheOnlyStalledMasterGrowsWithTheCluster(t *testing.T) {
 	}
 }
 
-func TestSeveralSlowControllersCostFewHandshakes(t *testing.T) {
-	runWithSeeds(t, 5, func(t *testing.T, seed uint64) {
-		m := newSteadyModel(t, seed, 10)
-		m.completeStatus = func(c *modelConnection) {
-			isSlow := m.selector.getPreference(c.contact) < 3
-			c.status.ShedsAgent, c.status.IsFull, c.status.AcceptsTransfer = isSlow, isSlow && !c.hasHello, !isSlow
-		}
-		m.runFor(time.Minute)
-		require.Equal(t, []error{errShed}, m.reasons)
-		m.dials = nil
-		m.runFor(time.Minute)
-		require.LessOrEqual(t, len(m.dials), 8)
-	})
-}
-
 func TestSaturatedMasterThatFreezesIsLeftForASaturatedController(t *testing.T) {
 	m := newSteadyModel(t, 1, 3)
 	var suspects []*protocol.Suspect
@@ -120,7 +95,7 @@ func TestAgentReturnsToItsFirstChoiceDuringASharedSaturation(t *testing.T) {
 		m.runFor(10 * time.Second)
 		m.saturate(5, func(c *modelConnection) {
 			isFirst := c.candidate == first
-			c.status.IsSaturated, c.status.AcceptsReturn, c.status.AcceptsTransfer = !isFirst, isFirst, isFirst
+			c.status.IsSaturated, c.status.AcceptsReturn = !isFirst, isFirst
 		})
 		m.setBehavior(1, 5, current)
 		m.setBehavior(0, 1, behaviorStopped)
@@ -169,7 +144,7 @@ func TestShortVerdictOnASlowMasterOfALargeClusterMovesNoAgent(t *testing.T) {
 	require.Empty(t, m.reasons)
 }
 
-// A zone returns. Its agents reach its stale controllers first, while the snapshots saturate the others, which admit no transfer.
+// A zone returns. Its agents reach its stale controllers first, while the snapshots saturate the others.
 func TestAgentLeavesALastResortThatCatchesUpDuringASharedSaturation(t *testing.T) {
 	runWithSeeds(t, 20, func(t *testing.T, seed uint64) {
 		m := newSteadyModel(t, seed, 9)
