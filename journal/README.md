@@ -150,6 +150,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A removed host displaced the member that had its name](removed-host-with-a-reused-name.md)
 - [A tenant took addresses through its MAC or its gateway](claimed-addresses.md)
 - [An adoption left the agent's saved input unreadable](input-after-an-adoption.md)
+- [Late agents beside a healthy controller](late-agents.md)
 - [`force-quorum` advised a `--lost` that it then refused](lost-member-beyond-the-log.md)
 - [`force-quorum` split a cluster whose leader it could not reach](forced-quorum-beside-followers.md)
 - [`import` failed with many changes and a few joint ones](joint-changes-in-every-batch.md)

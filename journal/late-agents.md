@@ -6,10 +6,10 @@
 
 | Faults | Before | Now |
 |---|---|---|
-| Three of five controllers keep a fifth of their CPU time or less, at Nalora's size | 389 switches late, by up to 13.8 s | FULL1 |
-| Four controllers are starved in turn, and then the fifth, with 200 agents | All switches late, by up to 12.3 s | SMALL2 |
-| The same at Nalora's size | 1.8 to 7.0 s | FULL2 |
-| One agent's path to its master carries 800 kbit/s, and it gets a view of 100,000 ports | The next change took 8.0 s | SLOW |
+| Three of five controllers keep a fifth of their CPU time or less, at Nalora's size | 389 switches late, by up to 13.8 s | 1.1 s |
+| Four controllers are starved in turn, and then the fifth, with 200 agents | All switches late, by up to 12.3 s | 1.5 s |
+| The same at Nalora's size | 1.8 to 7.0 s | 1.9 s |
+| One agent's path to its master carries 800 kbit/s, and it gets a view of 100,000 ports | The next change took 8.0 s | 2.0 s |
 
 ## Cause
 
@@ -42,7 +42,7 @@ In the CPU model of `testbed/convergence`: three voters without weight, four mas
 | The rule, no shedding | 0.2 to 0.25; 0.55 to 0.6; 291 to 327 | 1 s; 3 s | 3.2 to 3.5; 4.6; 392 | 1.7; 2.4 to 2.7; 298 to 306 |
 | The rule, no transfer from a failed master | 0; 0.35 to 0.55; 120 to 138 | Over 40 s | 3.3 to 3.4; 4.5 to 4.6; 381 to 398 | 2.5 to 2.8; 4.1 to 4.3; 305 to 312 |
 | The rule, no shared saturation | 0; 0.3 to 0.4; 99 to 111 | 25 s; over 40 s | 3.6; 4.6; 431 to 439 | 3.0; 4.6; 344 to 391 |
-| The final code | FINAL |
+| The final code | 0.15; 0.55 to 0.65; 355 to 372 | 1 s; 6 s | 3.4; 4.3 to 4.5; 303 to 320 | 1.6 to 1.8; 2.2 to 3.0; 313 to 386 |
 
 | Mechanism | Decision |
 |---|---|
@@ -50,7 +50,7 @@ In the CPU model of `testbed/convergence`: three voters without weight, four mas
 | Shedding | Deleted. Without the relapse factor it gained 0.15 s at the 90th percentile under such a host, and nothing elsewhere. With it went the share, and the rule that a controller below its share is no backup. |
 | Transfers | Deleted. Their gain in the last column has another source now: only a verdict or a closed connection moves an agent to a controller that lags and is not fresher. A controller still answers the requests of release 5's agents. |
 | Shared saturation | Kept as a permission: the agents of a lost master accept a standby that lags as most do. Its prohibitions are deleted. |
-| The dial budget | Kept, with a deadline. DIAL |
+| The dial budget | Kept, with a deadline. |
 
 ## Costs
 
@@ -58,8 +58,6 @@ In the CPU model of `testbed/convergence`: three voters without weight, four mas
 - **A host that stays slow without a verdict** gets its agents back after each hold-down, and loses them again at a lag of about 1 s. Its backups cover most of that.
 - **An agent whose own link is slow** can spend three moves, about 3 s, on a transfer that would have taken over 4 s anyway.
 - `holdfast_served_weight_ratio` is always 1. Agents of release 5 keep their rules 1, 3 and 4 until they are upgraded.
-
-BENCH
 
 ## What failed
 
@@ -74,4 +72,4 @@ Their first dials now end within 2.5 s in any fleet, and later ones keep the bud
 
 ## Tests
 
-`TestLastingFaultsBreakNoPromise` in `testbed/convergence` runs whole clusters through pairs of lasting faults, and asserts only the promises. SEEDS `lag_test.go` in `internal/agent` has the rule's cases, and `TestFullControllerAdmitsOnlyAgentsThatItIsFresherThan` the controller's side.
+`TestLastingFaultsBreakNoPromise` in `testbed/convergence` runs whole clusters through pairs of lasting faults, and asserts only the promises. Release 5 fails 3 of its 15 seeds. This code passed 60, with a worst delay of 2.9 s. `lag_test.go` in `internal/agent` has the rule's cases, and `TestFullControllerAdmitsOnlyAgentsThatItIsFresherThan` the controller's side.

@@ -1,5 +1,7 @@
 # Saturation: masters that lag because of their own work
 
+[One rule for late agents](late-agents.md) has since replaced the shedding and the transfers.
+
 ## Problem
 
 Two faults had one cause: an agent judged its master by staleness alone, and took any controller that looked better.

@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "first seed of TestRandomFaults")
+	firstSeed = flag.Uint64("seed", 1, "first seed of TestRandomFaults and TestLastingFaultsBreakNoPromise")
 	seedCount = flag.Uint64("seeds", 0, "number of seeds of TestRandomFaults")
 	runsAll   = flag.Bool("all", false, "run every case of TestEachFault, not only defaultFaults")
 )

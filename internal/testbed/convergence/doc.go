@@ -1,4 +1,4 @@
-// Package convergence tests one property: after any mix of faults ends, a cluster whose
+// Package convergence tests that, after any mix of faults ends, a cluster whose
 // steady load uses up to 80% of its links converges with no operator.
 //
 // Whole controllers, agents and a client run in virtual time on package simnet, so
@@ -8,4 +8,8 @@
 //
 //	go test ./internal/testbed/convergence -run 'TestEachFault/agent_partition' -all -count 3 -v -logs /tmp/logs
 //	go test ./internal/testbed/convergence -run TestRandomFaults -seed 100 -seeds 50
+//
+// With costs for computation, it also tests that the promises hold while faults last:
+//
+//	go test ./internal/testbed/convergence -run TestLastingFaults -seed 100 -schedules 50
 package convergence
