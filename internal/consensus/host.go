@@ -21,7 +21,10 @@ func (h host) TakeSegmentCounts(name string) health.SegmentCounts {
 	return h.transport.TakeSegmentCounts(name)
 }
 
-func (h host) Write(write *replica.Write) { h.writes.push(write) }
+func (h host) Write(write *replica.Write) {
+	h.transport.MemberID.Store(write.State.GetMemberId())
+	h.writes.push(write)
+}
 
 func (h host) Apply(task replica.Task) { h.tasks.push(task) }
 

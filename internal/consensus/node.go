@@ -105,6 +105,7 @@ func Start(config Config) (*Node, error) {
 		GetReport:     n.buildReport,
 		DialerAdapter: config.DialerAdapter,
 	})
+	n.transport.MemberID.Store(n.directory.disk.State.MemberId)
 	n.transport.SetMembership(n.GetClusterID(), nil)
 	n.startedAt = time.Now()
 	n.replica = replica.New(replica.Config{

@@ -1071,8 +1071,9 @@ type Hello struct {
 	AcceptsCompression bool `protobuf:"varint,7,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
 	// The origin of the sender's membership.
 	Origin uint64 `protobuf:"fixed64,8,opt,name=origin,proto3" json:"origin,omitempty"`
-	// The index of the sender's membership. Release 92ef98e sends none.
+	// The index of the sender's membership, and the Raft ID of its disk. Release 92ef98e sends neither.
 	MembershipIndex uint64 `protobuf:"varint,9,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	MemberId        uint64 `protobuf:"varint,10,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1166,6 +1167,13 @@ func (x *Hello) GetOrigin() uint64 {
 func (x *Hello) GetMembershipIndex() uint64 {
 	if x != nil {
 		return x.MembershipIndex
+	}
+	return 0
+}
+
+func (x *Hello) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
 	}
 	return 0
 }
@@ -2708,7 +2716,7 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x04body\"_\n" +
 	"\x06Synced\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x128\n" +
-	"\x05entry\x18\x02 \x01(\v2\".holdfast.consensus.v1.EntryDigestR\x05entry\"\xd9\x02\n" +
+	"\x05entry\x18\x02 \x01(\v2\".holdfast.consensus.v1.EntryDigestR\x05entry\"\xf6\x02\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -2719,7 +2727,9 @@ const file_internal_consensus_schema_schema_proto_rawDesc = "" +
 	"\x15accepts_health_probes\x18\x06 \x01(\bR\x13acceptsHealthProbes\x12/\n" +
 	"\x13accepts_compression\x18\a \x01(\bR\x12acceptsCompression\x12\x16\n" +
 	"\x06origin\x18\b \x01(\x06R\x06origin\x12)\n" +
-	"\x10membership_index\x18\t \x01(\x04R\x0fmembershipIndex\"{\n" +
+	"\x10membership_index\x18\t \x01(\x04R\x0fmembershipIndex\x12\x1b\n" +
+	"\tmember_id\x18\n" +
+	" \x01(\x04R\bmemberId\"{\n" +
 	"\x06Change\x121\n" +
 	"\x03add\x18\x01 \x01(\v2\x1d.holdfast.consensus.v1.MemberH\x00R\x03add\x12\x1a\n" +
 	"\apromote\x18\x02 \x01(\tH\x00R\apromote\x12\x18\n" +

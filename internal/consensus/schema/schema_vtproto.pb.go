@@ -367,6 +367,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.AcceptsCompression = m.AcceptsCompression
 	r.Origin = m.Origin
 	r.MembershipIndex = m.MembershipIndex
+	r.MemberId = m.MemberId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1572,6 +1573,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.MembershipIndex != that.MembershipIndex {
+		return false
+	}
+	if this.MemberId != that.MemberId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3147,6 +3151,11 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MemberId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberId))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.MembershipIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipIndex))
@@ -4933,6 +4942,9 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.MembershipIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipIndex))
+	}
+	if m.MemberId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7724,6 +7736,25 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MembershipIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberId", wireType)
+			}
+			m.MemberId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

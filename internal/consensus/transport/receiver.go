@@ -161,16 +161,16 @@ func (t *Transport) serveStream(conn connection, reader *frameReader, name strin
 func (t *Transport) registerStream(key streamKey, conn *tls.Conn, hello *schema.Hello) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if address := t.membership.FindPeer(key.name).GetPeerAddress(); address != "" && t.advertisedAddresses[key.name] == address &&
-		hello.PeerAddress != "" && hello.PeerAddress != address && hello.MembershipIndex < t.membership.GetIndex() {
-		return fmt.Errorf("%w: its peer address is %q, expected %q; stop the removed controller", errFormerMember, hello.PeerAddress, address)
+	if member := t.membership.FindPeer(key.name); member.HasID(t.peerHellos[key.name].GetMemberId()) &&
+		hello.MemberId != 0 && !member.HasID(hello.MemberId) && hello.MembershipIndex <= t.membership.GetIndex() {
+		return fmt.Errorf("%w: its member ID is %x, expected %x; stop the removed controller", errFormerMember, hello.MemberId, member.Id)
 	}
 	if previous := t.inboundStreams[key]; previous != nil {
 		previous.Close()
 	}
 	t.inboundStreams[key] = conn.NetConn()
-	if key.lane == controlLane && hello.PeerAddress != "" {
-		t.advertisedAddresses[key.name] = hello.PeerAddress
+	if key.lane == controlLane {
+		t.peerHellos[key.name] = hello
 	}
 	// The peer is up, so the reverse stream need not wait for its redial delay.
 	if s := t.getSender(key); s != nil {
@@ -192,7 +192,7 @@ func (t *Transport) unregisterStream(key streamKey, conn *tls.Conn) bool {
 		s.acceptsCompression.Store(false)
 	}
 	if key.lane == controlLane {
-		delete(t.advertisedAddresses, key.name)
+		delete(t.peerHellos, key.name)
 	}
 	return true
 }

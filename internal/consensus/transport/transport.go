@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -67,6 +68,9 @@ type Config struct {
 // Transport is one member's connections. It is safe for concurrent use.
 type Transport struct {
 	Config
+	// MemberID is the Raft ID of this controller's disk, or 0.
+	MemberID atomic.Uint64
+
 	name       string
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -77,10 +81,10 @@ type Transport struct {
 	membership *schema.Membership
 	// pendingMembers are not in membership yet.
 	pendingMembers []*schema.Member
-	// advertisedAddresses come from the hellos of connected peers.
-	advertisedAddresses map[string]string
-	senders             map[streamKey]*sender
-	inboundStreams      map[streamKey]net.Conn
+	// peerHellos has the first hello of each connected peer's control lane.
+	peerHellos     map[string]*schema.Hello
+	senders        map[streamKey]*sender
+	inboundStreams map[streamKey]net.Conn
 	// inboundNames has the peer of every accepted connection.
 	inboundNames map[net.Conn]string
 	revokedNames []string
@@ -103,10 +107,10 @@ func New(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		Config: config, name: config.Credentials.GetIdentity().Name, ctx: ctx, cancel: cancel,
-		advertisedAddresses: map[string]string{},
-		senders:             map[streamKey]*sender{},
-		inboundStreams:      map[streamKey]net.Conn{},
-		inboundNames:        map[net.Conn]string{},
+		peerHellos:     map[string]*schema.Hello{},
+		senders:        map[streamKey]*sender{},
+		inboundStreams: map[streamKey]net.Conn{},
+		inboundNames:   map[net.Conn]string{},
 	}
 }
 
@@ -146,7 +150,7 @@ func (t *Transport) SetPendingMembers(members []*schema.Member) {
 // findAddress returns the address of name, or "" if it is no member, pending member or outgoing voter, and not connected.
 // The mutex must be held.
 func (t *Transport) findAddress(name string) string {
-	address := t.advertisedAddresses[name]
+	address := t.peerHellos[name].GetPeerAddress()
 	if member := t.membership.FindPeer(name); member != nil {
 		address = member.PeerAddress
 	}
@@ -179,6 +183,7 @@ func (t *Transport) buildHello(purpose schema.Purpose, lane uint32) schema.Messa
 		Origin:      t.membership.GetOrigin(),
 
 		MembershipIndex:     t.membership.GetIndex(),
+		MemberId:            t.MemberID.Load(),
 		AcceptsHealthProbes: true,
 		AcceptsCompression:  true,
 	}}}}

@@ -232,24 +232,23 @@ func FuzzReadMessage(f *testing.F) {
 }
 
 func TestRemovedHostDoesNotDisplaceTheMemberWithItsName(t *testing.T) {
-	authority, member, receiver := startConnectedPair(t)
-	newMembership := func(index uint64, address string) *schema.Membership {
-		return &schema.Membership{Index: index, Members: []*schema.Member{
-			{Name: "a", PeerAddress: address, Voter: true}, {Name: "b", PeerAddress: receiver.Listener.Addr().String(), Voter: true},
-		}}
-	}
-	member.Close()
-	member = startEndpoint(t, authority, pki.RoleController, "a")
-	current := newMembership(9, member.Listener.Addr().String())
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	member, receiver := startEndpoint(t, authority, pki.RoleController, "a"), startEndpoint(t, authority, pki.RoleController, "b")
+	current := &schema.Membership{Index: 9, Members: []*schema.Member{
+		{Name: "a", Id: 7, PeerAddress: member.Listener.Addr().String(), Voter: true}, {Name: "b", PeerAddress: receiver.Listener.Addr().String(), Voter: true},
+	}}
+	member.MemberID.Store(7)
 	member.SetMembership("test", current)
 	receiver.SetMembership("test", current)
 	member.sendToB(t, newRaftMessage(raftpb.MsgHeartbeat))
 	receiveValue(t, receiver.messages)
 
-	// isAccepted opens a stream as another host called a, with the membership at index.
+	// isAccepted opens a stream as another host called a, which knows the membership at index.
 	isAccepted := func(index uint64) bool {
 		other := startEndpoint(t, authority, pki.RoleController, "a")
-		other.membership = newMembership(index, other.Listener.Addr().String())
+		other.MemberID.Store(5)
+		other.membership = &schema.Membership{Index: index, Members: current.Members}
 		conn, err := other.dial("b", receiver.Listener.Addr().String())
 		require.NoError(t, err)
 		defer conn.Close()
@@ -259,5 +258,6 @@ func TestRemovedHostDoesNotDisplaceTheMemberWithItsName(t *testing.T) {
 		return len(receiver.messages) > 0
 	}
 	require.False(t, isAccepted(3))
+	require.False(t, isAccepted(9), "a removed host learns the current membership from its seeds")
 	require.True(t, isAccepted(12), "the receiver may be the one with the outdated membership")
 }
