@@ -147,6 +147,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
 - [A new client reported no majority beside a distant one](refusal-before-the-majority-connects.md)
 - [A printed page token was not the token](escaped-page-token.md)
+- [A refused Neutron request changed something, and defaults were refused](neutron-refusal-with-effects.md)
 - [A removed host displaced the member that had its name](removed-host-with-a-reused-name.md)
 - [A tenant took addresses through its MAC or its gateway](claimed-addresses.md)
 - [An adoption left the agent's saved input unreadable](input-after-an-adoption.md)

@@ -95,6 +95,7 @@ class TransactionChanges:
     deleted_port_network_ids: set[str] = field(default_factory=set)
     # The network_id and ip_version of each.
     created_subnets: set[tuple[str, int]] = field(default_factory=set)
+    new_external_network_ids: set[str] = field(default_factory=set)
 
 
 def install_hooks() -> None:
@@ -139,6 +140,8 @@ def record_flushed_rows(session: Session, _flush_context: Any) -> None:
             get_changes(session).created.add(key)
         elif get_table(row) is reader.subnets:
             get_changes(session).created_subnets.add((key.id, row.ip_version))
+        elif get_table(row) is reader.external_networks:
+            get_changes(session).new_external_network_ids.add(key.id)
     for row, source, key in iterate_tracked_rows(session.deleted):
         record_row(row, source, key, is_deleted=True)
         if source.id_column == "id":
@@ -185,6 +188,9 @@ def submit_changes(session: Session) -> None:
     validation.validate_resources(connection, to_validate)
     for network_id, ip_version in changes.created_subnets:
         routed_prefixes.validate_new_subnet(connection, network_id, ip_version)
+    ipv6_network_ids = {network_id for network_id, ip_version in changes.created_subnets if ip_version == constants.IP_VERSION_6}
+    for network_id in ipv6_network_ids | changes.new_external_network_ids:
+        validation.validate_gateway_subnets(connection, network_id)
     changed = resolve_keys(connection, changes.changed, changes.created)
     changed_ids, validated_ids = group_ids(changes.changed), group_ids(to_validate)
     # A dependent that is newer than this transaction's snapshot may already be written, with the former values.

@@ -8,7 +8,7 @@ from neutron_lib.plugins.ml2 import api
 from oslo_config import cfg
 from oslo_log import log
 
-from holdfast_neutron import capabilities, change_tracking, config, guard, qos_driver, reader, tables, workers
+from holdfast_neutron import capabilities, change_tracking, config, default_fields, guard, qos_driver, reader, tables, workers
 
 LOG = log.getLogger(__name__)
 NETWORK_TYPES = (constants.TYPE_GENEVE, constants.TYPE_FLAT, constants.TYPE_VLAN)
@@ -29,6 +29,7 @@ class HoldfastMechanismDriver(api.MechanismDriver):
         tables.create_tables(self._engine)
         guard.create_markers(self._engine)
         change_tracking.install_hooks()
+        default_fields.register_fields()
         self._qos_driver = qos_driver.create_qos_driver()
 
     @property

@@ -1,5 +1,6 @@
 """The service plugin `holdfast-router`: Neutron's router tables, without L3 agents."""
 
+import copy
 from typing import Any
 
 from neutron.db import extraroute_db, l3_fip_pools_db, l3_fip_port_details, l3_gwmode_db
@@ -11,9 +12,8 @@ from neutron_lib.plugins import constants as plugin_constants
 from neutron_lib.services import base
 from oslo_config import cfg
 
-from holdfast_neutron import capabilities, reader, routed_prefixes
+from holdfast_neutron import capabilities
 from holdfast_neutron.client import JSON
-from holdfast_neutron.translation import get_ip_version
 
 
 class HoldfastRouterPlugin(
@@ -50,31 +50,18 @@ class HoldfastRouterPlugin(
             self.update_router(context, router_id, {"router": {"routes": []}})
         super().delete_router(context, router_id)
 
-    def _update_router_gw_info(self, context: Any, router_id: str, info: JSON | None, *arguments: Any, **options: Any) -> Any:
-        """Neutron commits enable_snat, the removal of the former gateway and the new gateway one after the other."""
-        if info and info.get("network_id"):
-            self._validate_gateway_info(context, router_id, info)
-        else:
-            # With enable_snat_by_default = false, the first of these commits could conflict, and so prevent the removal.
-            info = {"network_id": None, "enable_snat": True}
-        return super()._update_router_gw_info(context, router_id, info, *arguments, **options)
+    @db_api.retry_if_session_inactive()
+    def update_router(self, context: Any, router_id: str, router: JSON) -> Any:
+        """Neutron commits the routes, enable_snat, the removal of the former gateway and the new one separately.
 
-    def _validate_gateway_info(self, context: Any, router_id: str, info: JSON) -> None:
-        """Checks the result first, so that a conflict of prefixes leaves the router its former gateway."""
+        In one transaction only the result is validated, and a refusal changes nothing.
+        """
+        # Neutron's router code permits this for a gateway's port, which has no effect outside the database.
+        context = copy.copy(context)
+        context.GUARD_TRANSACTION = False
         with db_api.CONTEXT_WRITER.using(context):
-            network, connection = self._core_plugin._get_network(context, info["network_id"]), context.session.connection()
-            router = reader.load_routers(connection, [router_id]).get(router_id)
-            if not (router and network.external):
-                return
-            if fixed_ips := info.get("external_fixed_ips"):
-                cidrs = {subnet.id: subnet.cidr for subnet in network.subnets}
-                addresses = [fixed.get("ip_address") or cidrs.get(fixed.get("subnet_id")) for fixed in fixed_ips]
-            elif router.gateway and router.gateway.network_id == network.id:
-                addresses = list(router.gateway.ip_addresses)
-            else:
-                addresses = [subnet.cidr for subnet in network.subnets]
-            ip_versions = {get_ip_version(address) for address in addresses if address}
-            routed_prefixes.validate_gateway(connection, router, network.id, ip_versions, enable_snat=self._get_enable_snat(info))
+            super().update_router(context, router_id, router)
+        return self.get_router(context, router_id)
 
     def create_floatingip(self, context: Any, floatingip: JSON, initial_status: str = constants.FLOATINGIP_STATUS_DOWN) -> Any:
         return super().create_floatingip(context, floatingip, initial_status)

@@ -6,12 +6,15 @@ The translation checks each record by itself. This module adds the rules that sp
 import itertools
 from collections.abc import Collection, Mapping
 
+from neutron_lib import constants
 from sqlalchemy.engine import Connection
 
 from holdfast_neutron import kinds, reader, records, routed_prefixes, translation
 from holdfast_neutron.errors import UnsupportedError
 from holdfast_neutron.kinds import Key
 from holdfast_neutron.locks import lock_names
+
+SLAAC_MODES = frozenset({constants.IPV6_SLAAC, constants.DHCPV6_STATELESS})
 
 
 def validate_resources(connection: Connection, keys: Collection[Key]) -> None:
@@ -29,6 +32,23 @@ def validate_resources(connection: Connection, keys: Collection[Key]) -> None:
                 validate_router(connection, record)
             case records.FloatingIP():
                 validate_floating_ip(connection, record)
+
+
+def validate_gateway_subnets(connection: Connection, network_id: str) -> None:
+    """Neutron gives each gateway an address in every subnet with SLAAC, and one in another. It does so after this commit.
+
+    validate_resources must have locked the network.
+    """
+    network = reader.load_networks(connection, [network_id]).get(network_id)
+    subnets = (
+        [subnet for subnet in network.subnets if translation.get_ip_version(subnet.cidr) == 6]
+        if network and network.is_external
+        else []
+    )
+    has_slaac = any(SLAAC_MODES & {subnet.ipv6_address_mode, subnet.ipv6_ra_mode} for subnet in subnets)
+    if has_slaac and len(subnets) > 1:
+        detail = f"each gateway would get several IPv6 addresses from {', '.join(sorted(subnet.cidr for subnet in subnets))}"
+        raise UnsupportedError("another IPv6 subnet beside one with slaac or dhcpv6-stateless in an external network", detail)
 
 
 def list_next_hops(network: records.Network) -> set[str]:

@@ -224,3 +224,67 @@ def test_qos_policies(cloud, neutron, project):
     with pytest.raises(ApiError, match="QosRuleNotSupported"):
         neutron.update_resource("port", port, qos_policy_id=create_policy("dscp_marking", dscp_mark=26)[0])
     neutron.delete_resource("port", port)
+
+
+def test_default_values_of_hidden_extensions(neutron, project):
+    group = project.create_resource("security_group", name="stateful", stateful=True)
+    assert neutron.update_resource("security_group", group, stateful=True)["stateful"] is True
+    assert_refused("stateful is false", neutron.update_resource, "security_group", group, stateful=False)
+    network = project.create_resource("network", availability_zone_hints=[])
+    project.create_resource("router", availability_zone_hints=[])
+    for kind in ("network", "router"):
+        assert_refused("availability_zone_hints", project.create_resource, kind, availability_zone_hints=["nova"])
+    port = project.create_port({"network_id": network["id"]}, extra_dhcp_opts=[])
+    neutron.update_resource("port", port, extra_dhcp_opts=[])
+    assert_refused(
+        "extra_dhcp_opts", neutron.update_resource, "port", port, extra_dhcp_opts=[{"opt_name": "mtu", "opt_value": "1"}]
+    )
+
+
+def create_vlan_network(project, segmentation_id, *, is_external=True):
+    provider = {"provider:network_type": "vlan", "provider:physical_network": PHYSICAL_NETWORK}
+    return project.create_resource(
+        "network", **provider, **{"provider:segmentation_id": segmentation_id, "router:external": is_external}
+    )
+
+
+def test_refused_update_of_a_router_changes_nothing(cloud, neutron, project):
+    network = create_vlan_network(project, 901)
+    subnet = project.create_subnet("172.16.1.0/24", network)
+    project.create_port(subnet, fixed_ips=[{"ip_address": "172.16.1.9"}])
+    router = project.create_resource("router", external_gateway_info={"network_id": cloud.external_network["id"]})
+    project.add_interface(router, subnet_id=project.create_subnet("10.0.1.0/24")["id"])
+    cloud.wait_until_idle()
+    router, routes = neutron.get_resource("router", router), [{"destination": "10.9.0.0/16", "nexthop": "10.0.1.5"}]
+    # The driver refuses the first, and Neutron the second.
+    for addresses, expected_status in ((["172.16.1.10", "172.16.1.11"], 400), (["172.16.1.9"], 409)):
+        gateway = {
+            "network_id": network["id"],
+            "enable_snat": False,
+            "external_fixed_ips": [{"ip_address": ip} for ip in addresses],
+        }
+        with pytest.raises(ApiError) as caught:
+            neutron.update_resource("router", router, routes=routes, external_gateway_info=gateway)
+        assert (caught.value.status, neutron.get_resource("router", router)) == (expected_status, router)
+
+    updated = neutron.update_resource("router", router, routes=routes, external_gateway_info={"network_id": network["id"]})
+    assert (updated["routes"], updated["external_gateway_info"]["network_id"]) == (routes, network["id"])
+    assert [
+        port["network_id"]
+        for port in neutron.list_resources("port", device_id=router["id"], device_owner="network:router_gateway")
+    ] == [network["id"]]
+
+
+def test_external_network_gives_a_gateway_one_ipv6_address(neutron, project):
+    network, slaac = create_vlan_network(project, 902), {"ip_version": 6, "ipv6_address_mode": "slaac"}
+    subnet = project.create_subnet("2001:db8:701::/64", network, **slaac)
+    project.create_resource("router", external_gateway_info={"network_id": network["id"]})
+    for fields in (slaac, {"ip_version": 6}):
+        assert_refused("several IPv6 addresses", project.create_subnet, "2001:db8:702::/64", network, **fields)
+    assert [found["id"] for found in neutron.list_resources("subnet", network_id=network["id"])] == [subnet["id"]]
+    project.create_resource("router", external_gateway_info={"network_id": network["id"]})
+
+    internal_network = create_vlan_network(project, 903, is_external=False)
+    for cidr in ("2001:db8:703::/64", "2001:db8:704::/64"):
+        project.create_subnet(cidr, internal_network, **slaac)
+    assert_refused("several IPv6 addresses", neutron.update_resource, "network", internal_network, **{"router:external": True})
