@@ -66,5 +66,5 @@ func (c *CatchUp) startDifference() bool {
 		return false
 	}
 	c.later, c.changeCount = c.pinCurrent(), 0
-	return c.later.Keep()
+	return c.later.keepWithin(maxCatchUpPinCount)
 }

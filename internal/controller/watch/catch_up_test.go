@@ -146,3 +146,23 @@ func TestPinsAreBoundedAndExpire(t *testing.T) {
 		require.Zero(t, pins.shareCount.Load())
 	})
 }
+
+func TestEachOfFourListingsCanCatchUpAtOnce(t *testing.T) {
+	f := newFixture(t, intent.SupportedFeatureVersion, 8<<10)
+	pins := &pinCounter{state: f.state}
+	defer pins.Clear()
+	var catchUps []*watch.CatchUp
+	for range 4 {
+		f.apply(intenttest.NewRequest(intenttest.PutHypervisors(1)...))
+		pin := pins.pinCurrent()
+		require.True(t, pin.Keep())
+		catchUps = append(catchUps, f.feed.NewCatchUp(f.state.GetVersion(), pin, intent.Filter{}, pins.pinCurrent))
+	}
+	for index, catchUp := range catchUps {
+		defer catchUp.Close()
+		f.apply(intenttest.NewRequest(intenttest.PutHypervisors(5000 + index)...))
+		part, isDone := catchUp.Read()
+		require.False(t, isDone)
+		require.True(t, part.IsIncomplete, "it still holds both of its snapshots")
+	}
+}

@@ -11,6 +11,8 @@ import (
 const (
 	// maxPinCount bounds the memory: a pin retains the pages of the intent that have been written since its version.
 	maxPinCount = 4
+	// maxCatchUpPinCount leaves each of those listings a second snapshot for the difference that its watch starts with.
+	maxCatchUpPinCount = 2 * maxPinCount
 	// pinTimeout releases a pin that nobody has used.
 	pinTimeout = 2 * time.Minute
 	// After evictionDelay without a page, the pin of an unfinished listing may be given to another one.
@@ -61,25 +63,33 @@ func (p *Pins) findIndex(version uint64) int {
 }
 
 // Keep lets Find return the version of pin, unless all maxPinCount pins are in use. It reports whether it does.
-func (pin *Pin) Keep() bool {
+func (pin *Pin) Keep() bool { return pin.keepWithin(maxPinCount) }
+
+func (pin *Pin) keepWithin(limit int) bool {
 	p := pin.owner
-	var evicted *Pin
-	defer func() { evicted.Release(true) }() // It follows the unlock.
+	var evicted []*Pin
+	defer func() { // It follows the unlock.
+		for _, released := range evicted {
+			released.Release(true)
+		}
+	}()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if index := p.findIndex(pin.Snapshot.GetVersion()); index >= 0 {
 		p.pins[index].recordUse(false)
 		return true
 	}
-	if len(p.pins) == maxPinCount {
-		for _, candidate := range p.pins {
-			isIdle := candidate.userCount == 1 && (candidate.isFinished || time.Since(candidate.usedAt) >= evictionDelay)
-			if isIdle && (evicted == nil || candidate.usedAt.Before(evicted.usedAt)) {
-				evicted = candidate
-			}
-		}
-		if !p.remove(evicted) {
+	if excess := len(p.pins) + 1 - limit; excess > 0 {
+		idle := slices.DeleteFunc(slices.Clone(p.pins), func(candidate *Pin) bool {
+			return candidate.userCount > 1 || !candidate.isFinished && time.Since(candidate.usedAt) < evictionDelay
+		})
+		if len(idle) < excess {
 			return false
+		}
+		slices.SortFunc(idle, func(a, b *Pin) int { return a.usedAt.Compare(b.usedAt) })
+		evicted = idle[:excess]
+		for _, candidate := range evicted {
+			p.remove(candidate)
 		}
 	}
 	pin.userCount++
