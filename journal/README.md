@@ -142,6 +142,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 ## Bug records
 
 - [A backup replaced a symbolic link without a target](backup-replaces-a-dangling-link.md)
+- [A coalescing watch failed beside four listings](coalescing-watch-beside-listings.md)
 - [A controller reset the responses of stored writes after its own stall](reset-outcome-after-a-stall.md)
 - [A large router made every checkpoint and backup unreadable](oversized-values.md)
 - [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
@@ -167,6 +168,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [`member replace` refused non-voters and accepted a mistyped name](replacement-roles.md)
 - [A replay rejected a large transaction that a speculation had accepted](speculation-read-sets.md)
 - [An upgrade dropped transactions that release 4 had acknowledged](disputed-entries.md)
+- [Member commands reported what they had not done](member-calls-that-misreported.md)
 - [One small request stopped all writes for tens of seconds](uncharged-scans.md)
 - [Replicas could differ in silence](silent-replica-differences.md)
 - [`restore` made a revoked identity a voter](restore-with-revoked-member.md)

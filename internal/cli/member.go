@@ -2,6 +2,7 @@ package cli
 
 import (
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
@@ -76,6 +77,9 @@ func newMemberAddCommand() *cobra.Command {
 		response, err := callAPI(o, o.client.Cluster().AddMember, &holdfastv1.AddMemberRequest{Member: member})
 		if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(response.Members, func(listed *holdfastv1.Member) bool { return listed.Name == member.Name && listed.Voter }) {
+			return o.printSummary(response, "%s is already a voter", member.Name)
 		}
 		return o.printSummary(response, "added %s as a non-voter", member.Name)
 	})

@@ -45,8 +45,7 @@ func ValidateMember(member consensus.Member) error {
 	return errors.Join(checkAddress("peer", member.PeerAddress), checkAddress("API", member.APIAddress), checkAddress("agent", member.AgentAddress))
 }
 
-// prepareMember validates a member that is about to be added, and replaces the
-// weight, drain and zone settings of an earlier member of the same name.
+// prepareMember validates a member that is about to be added, and commits its settings.
 func (s clusterService) prepareMember(ctx context.Context, requested *holdfastv1.Member) (consensus.Member, error) {
 	member := consensus.Member{
 		Name: requested.GetName(), PeerAddress: requested.GetPeerAddress(), APIAddress: requested.GetApiAddress(), AgentAddress: requested.GetAgentAddress(),
@@ -68,14 +67,32 @@ func (s clusterService) prepareMember(ctx context.Context, requested *holdfastv1
 	if _, err := s.probeMember(ctx, member); err != nil {
 		return member, err
 	}
-	defaults := &intent.ControllerChange{Name: member.Name, Weight: new(uint32(intent.DefaultWeight)), Drained: new(false)}
-	if settings.GetController(member.Name).Zone != requested.GetZone() {
-		defaults.Zone = new(requested.GetZone())
-	}
-	if _, found := peers.FindMember(s.node.GetStatus().Members, member.Name); !found && (defaults.Zone != nil || getEffectiveWeight(settings, member.Name) != intent.DefaultWeight) {
-		_, err = s.commitSettings(ctx, &intent.SettingsChange{Controllers: []*intent.ControllerChange{defaults}})
+	if changes := s.listSettingsChanges(settings, member, requested.GetZone()); len(changes) > 0 {
+		_, err = s.commitSettings(ctx, &intent.SettingsChange{Controllers: changes})
 	}
 	return member, err
+}
+
+// listSettingsChanges gives added its zone, and clears the settings that former members have left, which count towards a limit.
+func (s clusterService) listSettingsChanges(settings *intent.Settings, added consensus.Member, zone string) (changes []*intent.ControllerChange) {
+	for _, stored := range settings.Controllers {
+		// An unknown name can be one that a concurrent call is about to add.
+		role := s.node.GetRole(stored.Name)
+		if role.IsMember || !role.IsRemoved && stored.Name != added.Name && len(settings.Controllers) < intent.MaxControllerSettings {
+			continue
+		}
+		reset := &intent.ControllerChange{Name: stored.Name, Weight: new(uint32(intent.DefaultWeight)), Drained: new(false)}
+		if stored.Name == added.Name && stored.Zone != zone {
+			reset.Zone, zone = new(zone), ""
+		} else if stored.Name != added.Name && stored.Zone != "" {
+			reset.Zone = new("")
+		}
+		changes = append(changes, reset)
+	}
+	if zone != "" && zone != settings.GetController(added.Name).Zone && (s.hasMember(added) || !s.node.GetRole(added.Name).IsMember) {
+		changes = append(changes, &intent.ControllerChange{Name: added.Name, Zone: &zone})
+	}
+	return changes
 }
 
 // finishMemberChange audits a membership call and builds its response.
@@ -121,6 +138,10 @@ func (s clusterService) RemoveMember(ctx context.Context, call *connect.Request[
 }
 
 func (s clusterService) removeMember(ctx context.Context, name string) error {
+	// A repeated call succeeds. The read shows that the name has not been added again.
+	if s.node.GetRole(name).IsRemoved && s.waitForRead(ctx) == nil && s.node.GetRole(name).IsRemoved {
+		return s.node.WaitUntilRemoved(ctx, name)
+	}
 	if err := s.checkRemovable(ctx, name); err != nil {
 		return err
 	}
