@@ -274,7 +274,8 @@ func (m *viewMeter) addPort(port, other *Port, side side, isMoved bool) {
 	}
 	hasEqualIPs := other != nil && port.hasEqualAddresses(other)
 	hasOtherNeighbors := !hasEqualIPs || port.Network != other.Network || port.MAC != other.MAC || port.Tenant != other.Tenant ||
-		m.GetFeatureVersion() >= FeatureVersion4 && port.IsForeign() != other.IsForeign() || m.hasPublicAddresses(port) != m.hasPublicAddresses(other)
+		m.GetFeatureVersion() >= FeatureVersion4 && port.IsForeign() != other.IsForeign() || m.hasPublicAddresses(port) != m.hasPublicAddresses(other) ||
+		m.GetFeatureVersion() >= FeatureVersion6 && port.NetworkTenant != other.NetworkTenant && port.countPairEntries() > 0 // A virtual prefix names that tenant.
 	if m.hasPublicAddresses(port) {
 		if hasOtherNeighbors {
 			m.addEntries(entry.PartitionPublicAddresses, port.Network, side, port.countNeighbors())
