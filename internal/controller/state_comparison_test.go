@@ -69,6 +69,11 @@ func (f *fixture) restartWithRejection(controllers ...*cluster.Controller) {
 
 func (f *fixture) applyDisputed(receiver *cluster.Controller) error {
 	request := &holdfastv1.ApplyRequest{RequestId: disputedID, Operations: []*holdfastv1.Operation{putNetwork(disputedID, "10.7.0.0/24")}}
+	if f.fleet != nil { // Every switch of a master that rejects it then has a wrong table.
+		request.Operations = append(request.Operations, intenttest.Put(&holdfastv1.Port{
+			Id: disputedID, Network: "shared", Hypervisor: "hv-1", Mac: "02:00:00:00:01:00", Ips: []string{"10.0.0.200"},
+		}))
+	}
 	return getCallError(f, f.dial(receiver).Apply, request)
 }
 
