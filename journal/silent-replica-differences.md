@@ -20,4 +20,16 @@ An answer counts as evidence only if both states were equal just before it. Othe
 
 The upgraded controllers cannot be compared with those of `92ef98e`: it has no digest, and only an admin may read its backup.
 
+**On real processes.** `92ef98e` was made to differ on one and on two of three controllers, which then wrote checkpoints. Both upgrades found the difference, and after `resume --state-of` all three answered with the acknowledged address within 1.5 s. The scenarios `chaos`, `power-loss`, `old-disk` and `rolling-restart`, two of them with large transactions, raised no alarm.
+
+**Cost.** `BenchmarkApply` at 220,000 ports, on 3 cores of a machine with other load, three alternating runs of each:
+
+| | Before | After | The digest's share of one CPU profile |
+|---|---|---|---|
+| CPU per transaction, batches of 1 | 15 to 27 µs | 16 to 26 µs | 0.4%, about 0.1 µs |
+| CPU per transaction, batches of 500 | 17 to 30 µs | 19 to 29 µs | 0.9%, about 0.25 µs |
+| CPU to load a checkpoint | 0.9 to 1.3 s | 1.2 to 1.6 s | 2%, about 30 ms |
+
+The load hides the difference between the runs, and each share rests on 2 to 5 samples. A controller also holds 1.1 MiB more, and while its state changes it writes 33 bytes ten times a second and syncs them once a second.
+
 **Tests.** The tests in `internal/controller/state_comparison_test.go` plant a difference without a hook: a recorded outcome in one controller's checkpoint makes it reject one request. They cover a leader, a follower, a non-voter, a minority that has answered, a replay, a catch-up, a single voter and directories without a record. `TestVerdictFollowsTheAnswers` has the rules. `TestReplayHasTheDigestOfTheReleaseThatExecutedTheLog` covers releases 2 to 5. Every test that uses `clustertest.Start` now fails if a controller logs a difference.
