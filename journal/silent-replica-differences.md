@@ -18,6 +18,8 @@
 
 An answer counts as evidence only if both states were equal just before it. Otherwise a replica that is already wrong could refute the majority by rejecting one request.
 
+At first the record of a chosen state was written only periodically. A run on real processes killed the controller before that, and it stopped again. `resume` now syncs the record before it returns.
+
 The upgraded controllers cannot be compared with those of `92ef98e`: it has no digest, and only an admin may read its backup.
 
 **On real processes.** `92ef98e` was made to differ on one and on two of three controllers, which then wrote checkpoints. Both upgrades found the difference, and after `resume --state-of` all three answered with the acknowledged address within 1.5 s. The scenarios `chaos`, `power-loss`, `old-disk` and `rolling-restart`, two of them with large transactions, raised no alarm.

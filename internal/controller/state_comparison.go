@@ -84,6 +84,15 @@ func (c *controller) startRecording() (stop func()) {
 	}
 }
 
+// syncStateRecord replaces a record that no longer applies, so that a crash does not make it stop the controller again.
+func (c *controller) syncStateRecord() error {
+	record, isValid := c.machine.Checker.GetRecord()
+	if !isValid {
+		return nil
+	}
+	return statecheck.WriteRecord(c.config.FileSystem, c.config.DataDirectory, c.node.GetClusterID(), record, true)
+}
+
 func (c *controller) listKeptFiles() {
 	names, _ := c.config.FileSystem.List(c.config.DataDirectory) // The log reports a directory that cannot be read.
 	var paths []string

@@ -276,7 +276,14 @@ func TestOperatorDecidesIfEveryReplayDiffers(t *testing.T) {
 				}
 			}
 			require.ErrorContains(t, f.runHoldfast("resume", "--config", f.ClientConfigFile, "--state-of", "absent"), `state_of is "absent"`)
+			readRecord := func() []byte {
+				record, err := os.ReadFile(filepath.Join(f.Controllers[0].DataDirectory, statecheck.RecordFileName))
+				f.requireNoError(err)
+				return record
+			}
+			refutingRecord := readRecord()
 			f.requireNoError(f.runHoldfast("resume", "--config", f.ClientConfigFile, "--state-of", f.Controllers[0].Name))
+			require.NotEqual(t, refutingRecord, readRecord(), "the choice must survive a crash")
 			f.waitForAnswers("not_found", f.Controllers...)
 			for _, controller := range f.Controllers {
 				controller.Kill()

@@ -191,6 +191,9 @@ func (s stateService) ChooseState(ctx context.Context, call *connect.Request[pee
 	s.gatherReportsWithStates(ctx, false, peers.ReportTimeout)
 	if call.Msg.Source == s.config.Name {
 		s.machine.Checker.ChooseOwnState()
+		if err := s.syncStateRecord(); err != nil {
+			return nil, fmt.Errorf("store the digest of the chosen state: %w", err)
+		}
 	} else {
 		s.machine.Checker.ChooseStateOf(call.Msg.Source)
 	}
