@@ -110,6 +110,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [What the agent maintains besides flows, and how it reports the rest](switch-maintenance.md)
 - [Where the Open vSwitch fence lives](open-vswitch-fence.md)
 - [Who holds a gateway](gateway-election.md)
+- [Source NAT delivered one tenant's datagrams to another](translation-owners.md)
 - [Who owns a routed prefix](routed-cidrs.md)
 - [Workload shape](workload.md)
 - [Writes that follow the cost of a revalidation](paced-writes.md)

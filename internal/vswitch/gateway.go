@@ -6,6 +6,8 @@ import "github.com/nalora-cloud/holdfast/internal/flow"
 type TranslatedConnection struct {
 	TrackedConnection
 	TranslatedPort uint16
+	// Owner identifies the port that gets its replies.
+	Owner uint32
 }
 
 // PacketOut is a frame of the agent, and the actions that the switch executes on it.

@@ -45,12 +45,11 @@ type state struct {
 	// round and handover may be nil.
 	round    *round
 	handover *handover
-	// isFlushing keeps the zone from getting connections that a pending flush would delete.
-	isFlushing bool
 	// departureEnd is 0 unless Gateway is outdated, and has left the view or become successor.
 	departureEnd int
 	successor    *Gateway
 	physicalState
+	zoneState
 }
 
 // round asks the other candidates whether anything speaks against a claim.
@@ -62,7 +61,7 @@ type round struct {
 func (s *state) hasDeparted() bool { return s.departureEnd != 0 }
 
 func (s *state) isReady() bool {
-	return s.isLocal() && s.IsInstalled && !s.IsUnmapped && !s.hasDeparted() && !s.isFlushing
+	return s.isLocal() && s.IsInstalled && !s.IsUnmapped && !s.hasDeparted() && !s.isZoneOutdated()
 }
 
 // isOutdated reports whether another hypervisor has a later list of candidates.
@@ -194,6 +193,9 @@ func (e *Elector) isQueued(current *state, tunnelIP entry.IP) bool {
 }
 
 func (e *Elector) claimGateway(current *state) {
+	if !e.prepareZone(current) {
+		return
+	}
 	term := max(current.term, current.Generation<<termCounterWidth)
 	// A holder that only repeats its claim keeps the earlier list's term, so a preceding candidate still awaits the handover and skips its hold-down.
 	if current.holder == e.tunnelIP && current.hasEarlierClaim() && current.getRank(e.tunnelIP) > 0 {
@@ -206,6 +208,11 @@ func (e *Elector) claimGateway(current *state) {
 
 func (e *Elector) setHolder(current *state, holder entry.IP, term uint64) {
 	if holder != current.holder {
+		if current.holder == e.tunnelIP {
+			e.outdateZone(current)
+		} else if holder == e.tunnelIP {
+			current.predecessor, current.origin = current.holder, handoverID{}
+		}
 		current.hasReachedHolder, current.round, current.probeCount, current.isConfirmed = false, nil, 0, false
 	}
 	current.holder, current.term, e.changed[current.router] = holder, max(term, current.term), true
@@ -255,10 +262,11 @@ func (e *Elector) handleReport(sender entry.IP, received report) {
 
 // applyReport takes the report of a present or former candidate.
 func (e *Elector) applyReport(current *state, sender entry.IP, received report) {
+	e.observeReport(current, sender, received)
 	switch isHolder := current.holder == e.tunnelIP; {
 	case received.Holder == sender:
 		e.handleClaim(current, sender, received.Term)
-	case isHolder && received.Flags&flagReady != 0 && (!current.isReady() && !current.isFlushing && (current.IsUnmapped || current.hasDeparted()) || e.acceptsPreemption(current, sender, received)):
+	case isHolder && received.Flags&flagReady != 0 && (current.IsUnmapped || current.hasDeparted() || e.acceptsPreemption(current, sender, received)):
 		e.startHandover(current, sender, received.Term)
 	case isHolder && received.Holder == e.tunnelIP:
 		current.term = max(current.term, received.Term)

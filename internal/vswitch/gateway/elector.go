@@ -46,6 +46,8 @@ type Host interface {
 	// StartListing and StartFlush do not block. Their results go to Elector.HandleListing and Elector.HandleFlush.
 	StartListing(zones []uint16)
 	StartFlush(zones []uint16)
+	// GetSourceOwner is Ledger.GetOwner for the switch's flows.
+	GetSourceOwner(zone uint16, source entry.IP) uint32
 	// AcceptAnySequence is that of responder.Datapath.
 	AcceptAnySequence(zones []uint16) error
 	// RetainZones names the zones that must keep their entries when their flows are deleted.
@@ -65,6 +67,10 @@ type Elector struct {
 	questionTicks map[entry.IP]int
 	// installed mirrors the switch's flows.
 	installed map[uint32]entry.IP
+
+	// outdated has at least the routers for which isZoneOutdated holds. nextFlush is the tickCount that ends the pause after a failed flush.
+	outdated  map[uint32]bool
+	nextFlush int
 
 	tickCount, holdDownEnd int
 	lastTick               time.Time
@@ -98,7 +104,7 @@ func NewElector(host Host, now time.Time) (*Elector, error) {
 	installed, err := host.ListHolders()
 	return &Elector{
 		host: host, states: map[uint32]*state{}, peers: map[entry.IP]*peer{}, questionTicks: map[entry.IP]int{}, installed: installed, holdDownEnd: holdDownAge, lastTick: now,
-		transfers: newTransfers(), outbox: outbox{changed: map[uint32]bool{}, claimed: map[uint32]bool{}, reports: map[entry.IP][]report{}},
+		outdated: map[uint32]bool{}, transfers: newTransfers(), outbox: outbox{changed: map[uint32]bool{}, claimed: map[uint32]bool{}, reports: map[entry.IP][]report{}},
 	}, err
 }
 
@@ -161,7 +167,13 @@ func (e *Elector) putGateway(router uint32, gateway *Gateway) {
 		current.announcementAge = -1
 	}
 	isChanged := current.Gateway == nil || current.Generation != gateway.Generation || current.IsInstalled != gateway.IsInstalled
+	isNew, hasNewZone := current.Gateway == nil, current.Gateway != nil && current.Slot != gateway.Slot
 	current.Gateway, current.departureEnd, e.changed[router] = gateway, 0, true
+	if hasNewZone {
+		current.zoneState = zoneState{} // The write that assigns a zone has flushed it.
+	} else if isNew && current.holder != e.tunnelIP && current.mayHaveMoved() {
+		e.outdateZone(current)
+	}
 	if isChanged {
 		current.round = nil
 		e.advanceElection(current)
@@ -366,6 +378,7 @@ func (e *Elector) Flush() error {
 	}
 	clear(e.changed)
 	e.startListing()
+	e.startFlush()
 	e.publishClaims()
 	for tunnelIP, reports := range e.reports {
 		for part := range slices.Chunk(reports, getItemsPerMessage[report]()) {

@@ -2,24 +2,16 @@ package gateway
 
 import (
 	"fmt"
-	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora-cloud/holdfast/internal/flow"
-	"github.com/nalora-cloud/holdfast/internal/vswitch"
+	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
 // failoverBound leaves 100 ms of the promised second to the packets.
 const failoverBound = 900 * time.Millisecond
-
-func newConnection(translatedPort uint16) (connection vswitch.TranslatedConnection) {
-	connection.Protocol, connection.TranslatedPort = flow.ProtocolTCP, translatedPort
-	connection.Source, connection.Destination = netip.AddrPortFrom(netip.MustParseAddr("10.0.1.10"), translatedPort), netip.MustParseAddrPort("203.0.113.1:80")
-	return connection
-}
 
 func (s *simulation) setControllers(hasController bool) {
 	for _, host := range s.hosts {
@@ -149,7 +141,7 @@ func TestHolderIsRemovedWhileItsAgentIsDown(t *testing.T) {
 func TestHolderWithoutAnUplinkHandsTheGatewayOver(t *testing.T) {
 	s := newSimulation(t, 1, 0, 1)
 	s.setControllers(false)
-	s.hosts[0].translatedPorts[1024], s.hosts[0].hasUplink = true, false
+	s.hosts[0].translatedPorts[1024], s.hosts[0].hasUplink = translation{source: firstGuest, sourcePort: 1024}, false
 	s.runFor(3 * TickInterval)
 	s.requireHolder(1)
 	require.Len(t, s.hosts[1].translatedPorts, 1)
@@ -206,7 +198,7 @@ func TestHandoverMovesEveryConnectionDespiteLoss(t *testing.T) {
 		s := newSimulation(t, seed, 0, 1)
 		s.lossPercent = 10
 		for port := range uint16(connectionCount) {
-			s.hosts[0].translatedPorts[1024+port] = true
+			s.hosts[0].translatedPorts[1024+port] = translation{source: firstGuest + entry.IP(port%7), sourcePort: port}
 		}
 		for _, candidates := range [][]int{{1, 0}, {2}, {0, 2}} {
 			s.setCandidates(candidates...)

@@ -34,11 +34,15 @@ const (
 type handover struct {
 	target entry.IP
 	term   uint64
+	number uint32
 	phase  handoverPhase
+	// isEmpty says that the zone was outdated at the start.
+	isEmpty bool
 	// isListed says that the connections of this phase are queued, of which pendingCount have no receipt.
 	isListing, isListed bool
 	pendingCount        int
-	sent                map[mapping]bool
+	// sent is indexed by getOutsideTuple, and nil before the first listing.
+	sent map[mapping]mapping
 }
 
 func (s *state) isStopped() bool { return s.handover != nil && s.handover.phase == phaseStopped }
@@ -48,6 +52,8 @@ type transferMessage struct {
 	target    entry.IP
 	mappings  []mapping
 	handovers []*handover
+	// label is the last of mappings with protocolLabel.
+	label mapping
 	// age is the ticks since it was first sent.
 	age int
 }
@@ -61,6 +67,8 @@ type transfers struct {
 	// unacknowledged is indexed by sequence number.
 	unacknowledged map[uint32]*transferMessage
 	nextSequence   uint32
+	// handoverNumber follows the clock, so that a restarted agent repeats none.
+	handoverNumber int64
 	// installs has the packets that recreate received connections, and installedZones the zones that need Host.AcceptAnySequence.
 	installs       []vswitch.PacketOut
 	installedZones map[uint16]bool
@@ -74,7 +82,8 @@ func (e *Elector) startHandover(current *state, target entry.IP, term uint64) {
 	if current.handover != nil {
 		return
 	}
-	current.handover, e.handovers[current.router] = &handover{target: target, term: max(term, current.term) + 1, sent: map[mapping]bool{}}, current
+	current.handover = &handover{target: target, term: max(term, current.term) + 1, number: e.allocateHandoverNumber(), isEmpty: current.isZoneOutdated()}
+	e.handovers[current.router] = current
 	if !current.isReady() {
 		current.handover.phase, e.changed[current.router] = phaseStopped, true
 	}
@@ -101,32 +110,68 @@ func (e *Elector) HandleListing(connections map[uint16][]vswitch.TranslatedConne
 			continue
 		}
 		moving.isListing, moving.isListed = false, true
-		for _, connection := range connections[current.Slot] {
-			item := mapping{
-				router, entry.NewIP(connection.Source.Addr()), entry.NewIP(connection.Destination.Addr()),
-				connection.Source.Port(), connection.Destination.Port(), connection.TranslatedPort, connection.Protocol, connection.IsUnanswered,
+		listed := connections[current.Slot]
+		if moving.isEmpty {
+			listed = nil
+		}
+		slices.SortStableFunc(listed, func(a, b vswitch.TranslatedConnection) int { return a.Source.Addr().Compare(b.Source.Addr()) })
+		// The target would keep the expired connection, so it must start again with an empty zone.
+		if slices.ContainsFunc(listed, func(connection vswitch.TranslatedConnection) bool {
+			item := newMapping(router, connection)
+			sent, isSent := moving.sent[item.getOutsideTuple()]
+			return isSent && (sent.SourceIP != item.SourceIP || sent.SourcePort != item.SourcePort)
+		}) {
+			moving.number, moving.sent = e.allocateHandoverNumber(), nil
+		}
+		// Even a handover without connections must displace those of an earlier one.
+		if moving.sent == nil {
+			moving.sent = map[mapping]mapping{}
+			e.queueMapping(open, moving, newLabel(router, moving.number, 0, 0))
+		}
+		for _, connection := range listed {
+			if item := newMapping(router, connection); moving.sent[item.getOutsideTuple()] != item {
+				moving.sent[item.getOutsideTuple()] = item
+				e.queueMapping(open, moving, newLabel(router, moving.number, item.SourceIP, current.qualifyOwner(connection.Owner)), item)
 			}
-			if moving.sent[item] {
-				continue
-			}
-			message := open[moving.target]
-			if message == nil || len(message.mappings) == getItemsPerMessage[mapping]() {
-				message = &transferMessage{target: moving.target}
-				open[moving.target], e.queue = message, append(e.queue, message)
-			}
-			message.mappings, message.handovers = append(message.mappings, item), append(message.handovers, moving)
-			moving.sent[item] = true
-			moving.pendingCount++
 		}
 	}
 }
 
-// HandleFlush follows Host.StartFlush, also after an error.
-func (e *Elector) HandleFlush(zones []uint16) {
-	for _, zone := range zones {
-		if current := e.states[e.routersBySlot[zone]]; current != nil {
-			current.isFlushing = false
-		}
+func newMapping(router uint32, connection vswitch.TranslatedConnection) mapping {
+	return mapping{
+		router, entry.NewIP(connection.Source.Addr()), entry.NewIP(connection.Destination.Addr()),
+		connection.Source.Port(), connection.Destination.Port(), connection.TranslatedPort, connection.Protocol, connection.IsUnanswered,
+	}
+}
+
+// getOutsideTuple returns the fields that the replies of m have.
+func (m mapping) getOutsideTuple() mapping {
+	return mapping{DestinationIP: m.DestinationIP, DestinationPort: m.DestinationPort, TranslatedPort: m.TranslatedPort, Protocol: m.Protocol}
+}
+
+func (e *Elector) allocateHandoverNumber() uint32 {
+	e.handoverNumber = max(e.handoverNumber+1, e.lastTick.UnixMilli())
+	return uint32(e.handoverNumber)
+}
+
+// qualifyOwner adds to a result of Ledger.GetOwner what a gateway cannot change without losing its connections.
+func (g *Gateway) qualifyOwner(owner uint32) uint32 {
+	return owner ^ uint32(entry.MixBits(entry.MixBits(uint64(g.Network)<<32|uint64(g.IP))^uint64(g.Tenant)))
+}
+
+// queueMapping appends at most one connection to the open message for the target of moving, and before it label unless that is the message's last one.
+func (e *Elector) queueMapping(open map[entry.IP]*transferMessage, moving *handover, label mapping, connection ...mapping) {
+	message := open[moving.target]
+	if message == nil || len(message.mappings)+2 > getItemsPerMessage[mapping]() {
+		message = &transferMessage{target: moving.target}
+		open[moving.target], e.queue = message, append(e.queue, message)
+	}
+	if message.label != label {
+		message.label, connection = label, append([]mapping{label}, connection...)
+	}
+	for _, item := range connection {
+		message.mappings, message.handovers = append(message.mappings, item), append(message.handovers, moving)
+		moving.pendingCount++
 	}
 }
 
@@ -156,7 +201,6 @@ func (e *Elector) advanceTransfers(isTick bool) {
 		e.unacknowledged[e.nextSequence] = e.queue[0]
 		e.sendConnections(e.nextSequence, e.queue[0])
 	}
-	var finishedZones []uint16
 	for router, current := range e.handovers {
 		switch moving := current.handover; {
 		case e.states[router] != current:
@@ -165,13 +209,8 @@ func (e *Elector) advanceTransfers(isTick bool) {
 		case moving.phase == phaseCopy:
 			moving.phase, moving.isListed, e.changed[router] = phaseStopped, false, true
 		default:
-			if e.finishHandover(current) {
-				finishedZones = append(finishedZones, current.Slot)
-			}
+			e.finishHandover(current)
 		}
-	}
-	if len(finishedZones) > 0 {
-		e.host.StartFlush(finishedZones)
 	}
 }
 
@@ -193,8 +232,7 @@ func (e *Elector) sendConnections(sequence uint32, message *transferMessage) {
 	e.sendMessage([]entry.IP{message.target}, encodeMessage(e.tunnelIP, header{messageConnections, sequence}, message.mappings))
 }
 
-// finishHandover reports whether the zone needs a flush: its entries would be outdated when the gateway returns.
-func (e *Elector) finishHandover(current *state) (needsFlush bool) {
+func (e *Elector) finishHandover(current *state) {
 	moving := current.handover
 	current.handover = nil
 	delete(e.handovers, current.router)
@@ -202,8 +240,6 @@ func (e *Elector) finishHandover(current *state) (needsFlush bool) {
 		e.setHolder(current, moving.target, moving.term)
 	}
 	e.sendReport(current, moving.target, flagYielded)
-	current.isFlushing = len(moving.sent) > 0 && !current.hasDeparted() && current.holder != e.tunnelIP
-	return current.isFlushing
 }
 
 // abandonTarget ends the handovers to a hypervisor that acknowledges nothing. A gateway that has not been claimed since stays here.
@@ -221,9 +257,20 @@ func (e *Elector) abandonTarget(target entry.IP) {
 // installConnections queues three packets for an answered connection: only a packet after the first reply gives an entry the long timeout.
 // RegisterRouter is 0, so flow.TableGatewayZone drops them.
 func (e *Elector) installConnections(sender entry.IP, sequence uint32, mappings []mapping) {
+	id, isOwnerEqual, needsRepetition := handoverID{sender: sender}, true, false
 	for _, item := range mappings {
 		current := e.states[item.Router]
-		if current == nil || !current.isLocal() || item.Protocol != flow.ProtocolTCP && item.Protocol != flow.ProtocolUDP {
+		if current == nil || !current.isLocal() {
+			continue
+		}
+		if item.Protocol == protocolLabel {
+			var owner uint32
+			id.number, owner = item.getLabel()
+			isOwnerEqual = owner == current.qualifyOwner(e.host.GetSourceOwner(current.Slot, item.SourceIP))
+		}
+		isAdmitted, isDeferred := e.admitConnections(current, id)
+		needsRepetition = needsRepetition || isDeferred
+		if !isAdmitted || !isOwnerEqual || item.Protocol != flow.ProtocolTCP && item.Protocol != flow.ProtocolUDP {
 			continue
 		}
 		loadZone := flow.SetField{Field: flow.RegisterSlot, Value: uint64(current.Slot)}
@@ -242,7 +289,9 @@ func (e *Elector) installConnections(sender entry.IP, sequence uint32, mappings 
 			e.installedZones[current.Slot] = true
 		}
 	}
-	e.sendMessage([]entry.IP{sender}, encodeMessage(e.tunnelIP, header{messageReceipt, sequence}))
+	if !needsRepetition {
+		e.sendMessage([]entry.IP{sender}, encodeMessage(e.tunnelIP, header{messageReceipt, sequence}))
+	}
 }
 
 // finishInstalls precedes the write of the flows. A zone needs the walk of Host.AcceptAnySequence only once it gets traffic.

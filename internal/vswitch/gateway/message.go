@@ -75,6 +75,18 @@ type mapping struct {
 	IsUnanswered                                bool
 }
 
+// protocolLabel marks a mapping that is no connection, and that earlier releases ignore. It labels the following mappings of its Router:
+// they have its SourceIP, whose owner is DestinationIP, and belong to the handover whose number is in SourcePort and DestinationPort.
+const protocolLabel = 0
+
+func newLabel(router, handoverNumber uint32, source entry.IP, owner uint32) mapping {
+	return mapping{Router: router, SourceIP: source, DestinationIP: entry.IP(owner), SourcePort: uint16(handoverNumber >> 16), DestinationPort: uint16(handoverNumber)}
+}
+
+func (m mapping) getLabel() (handoverNumber, owner uint32) {
+	return uint32(m.SourcePort)<<16 | uint32(m.DestinationPort), uint32(m.DestinationIP)
+}
+
 // physicalClaim tells the other candidates who is behind an announcement or a reply.
 type physicalClaim struct {
 	Magic  uint32

@@ -39,6 +39,11 @@ type simulation struct {
 	events []func()
 	// macLocation is the host that has last sent from the gateway's MAC, as the physical switches learn it. It may be nil.
 	macLocation *simulatedHost
+	// intentOwners has the owner of each guest's address. outsidePorts has the connection that the outside sends to at each translated port.
+	intentOwners map[entry.IP]uint32
+	outsidePorts map[uint16]translation
+	// afterTick may be nil.
+	afterTick func()
 }
 
 // simulatedHost implements Host. elector is nil while its agent is down.
@@ -51,16 +56,19 @@ type simulatedHost struct {
 	gateway                                                    Gateway
 	hasController, hasSwitch, hasUnderlay, hasFlows, hasUplink bool
 	// translatedPorts is the conntrack zone.
-	translatedPorts map[uint16]bool
+	translatedPorts map[uint16]translation
+	// sourceOwners is the copy of the intent's that the switch has. failedFlushCount flushes fail before one succeeds.
+	sourceOwners     map[entry.IP]uint32
+	failedFlushCount int
 	// claimCount counts the frames with the gateway's address as the sender.
 	claimCount, broadcastCount, writeCount, switchClaimCount int
 }
 
 func newSimulation(t *testing.T, seed uint64, candidates ...int) *simulation {
-	s := &simulation{t: t, now: time.Unix(1, 0), random: rand.New(rand.NewPCG(seed, 0))}
+	s := &simulation{t: t, now: time.Unix(1, 0), random: rand.New(rand.NewPCG(seed, 0)), intentOwners: map[entry.IP]uint32{}, outsidePorts: map[uint16]translation{}}
 	for index := range hostCount {
 		s.hosts = append(s.hosts, &simulatedHost{
-			simulation: s, tunnelIP: entry.IP(0x0a000001 + index), holders: map[uint32]entry.IP{}, translatedPorts: map[uint16]bool{},
+			simulation: s, tunnelIP: entry.IP(0x0a000001 + index), holders: map[uint32]entry.IP{}, translatedPorts: map[uint16]translation{}, sourceOwners: map[entry.IP]uint32{},
 			hasController: true, hasSwitch: true, hasUnderlay: true, hasFlows: true, hasUplink: true,
 		})
 	}
@@ -95,6 +103,9 @@ func (s *simulation) runFor(duration time.Duration) {
 				s.events = s.events[1:]
 				event()
 			}
+		}
+		if s.afterTick != nil {
+			s.afterTick()
 		}
 	}
 }
@@ -133,6 +144,7 @@ func (h *simulatedHost) callElector(call func(*Elector)) {
 
 func (h *simulatedHost) readView() *View {
 	if h.hasController {
+		h.followOwners()
 		h.gateway = Gateway{Candidates: h.candidates, Former: h.former}
 		if slices.Contains(h.candidates, h.tunnelIP) {
 			h.gateway.LocalGateway = entry.LocalGateway{Slot: testSlot, Router: testRouter, Network: 1, IP: testAddress}
@@ -161,7 +173,7 @@ func (h *simulatedHost) SendPackets(packets []vswitch.PacketOut) error {
 		for _, action := range packet.Actions {
 			switch action := action.(type) {
 			case flow.TranslateSourcePort:
-				h.translatedPorts[action.Port] = true
+				h.installTranslation(action.Port, packet.Frame)
 			case flow.Resubmit:
 				h.sendPhysicalFrame(packet.Frame)
 			case flow.SetField:
@@ -232,7 +244,8 @@ func (h *simulatedHost) IsCurrent() bool { return h.hasController }
 func (h *simulatedHost) StartListing([]uint16) {
 	var connections []vswitch.TranslatedConnection
 	for _, port := range slices.Sorted(maps.Keys(h.translatedPorts)) {
-		connections = append(connections, newConnection(port))
+		connections = append(connections, h.translatedPorts[port].encode(port))
+		connections[len(connections)-1].Owner = h.sourceOwners[h.translatedPorts[port].source]
 	}
 	h.deliverResult(func(elector *Elector) {
 		elector.HandleListing(map[uint16][]vswitch.TranslatedConnection{testSlot: connections})
@@ -240,8 +253,15 @@ func (h *simulatedHost) StartListing([]uint16) {
 }
 
 func (h *simulatedHost) StartFlush(zones []uint16) {
-	clear(h.translatedPorts)
-	h.deliverResult(func(elector *Elector) { elector.HandleFlush(zones) })
+	isSuccess := h.failedFlushCount == 0
+	if h.failedFlushCount = max(0, h.failedFlushCount-1); isSuccess {
+		clear(h.translatedPorts)
+	}
+	h.deliverResult(func(elector *Elector) { elector.HandleFlush(zones, isSuccess) })
+}
+
+func (h *simulatedHost) GetSourceOwner(_ uint16, source entry.IP) uint32 {
+	return h.sourceOwners[source]
 }
 
 func (h *simulatedHost) deliverResult(deliver func(*Elector)) {

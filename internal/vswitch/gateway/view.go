@@ -28,6 +28,7 @@ type Gateway struct {
 	// LocalGateway and the remaining fields are zero unless this hypervisor is a candidate.
 	entry.LocalGateway
 	Generation uint64
+	Tenant     uint32
 	// IPv6 is zero if the gateway has no such address.
 	IPv6 entry.IPv6
 	// BroadcastInterval is the number of seconds between two announcements, after the first minute.
@@ -48,7 +49,7 @@ func (g *Gateway) getRank(tunnelIP entry.IP) int {
 
 // ReadView leaves IsInstalled and IsUnmapped to the caller.
 func ReadView(read vswitch.ViewReader) *View {
-	view, generations, routes := &View{Gateways: map[uint32]*Gateway{}}, map[uint16]uint64{}, map[uint32][]entry.GuestRoute{}
+	view, zones, routes := &View{Gateways: map[uint32]*Gateway{}}, map[uint16]entry.GatewayZone{}, map[uint32][]entry.GuestRoute{}
 	getGateway := func(router uint32) *Gateway {
 		if view.Gateways[router] == nil {
 			view.Gateways[router] = &Gateway{}
@@ -66,7 +67,7 @@ func ReadView(read vswitch.ViewReader) *View {
 		case entry.KindIPv6LocalGateway:
 			getGateway(record.IPv6LocalGateway().Router).IPv6 = record.IPv6LocalGateway().IPv6
 		case entry.KindGatewayZone:
-			generations[record.GatewayZone().Slot] = record.GatewayZone().Generation
+			zones[record.GatewayZone().Slot] = record.GatewayZone()
 		case entry.KindGatewayCandidate:
 			candidate, gateway := record.GatewayCandidate(), getGateway(record.Partition.Number())
 			if candidate.IsFormer {
@@ -77,7 +78,7 @@ func ReadView(read vswitch.ViewReader) *View {
 			gateway.Candidates[candidate.Index] = candidate.TunnelIP
 		}
 	})
-	if len(generations) == 0 {
+	if len(zones) == 0 {
 		return view
 	}
 	networks := map[entry.PartitionID]bool{}
@@ -98,7 +99,8 @@ func ReadView(read vswitch.ViewReader) *View {
 		}
 	})
 	for _, gateway := range view.Gateways {
-		gateway.Generation, gateway.BroadcastInterval = generations[gateway.Slot], responder.ComputeBroadcastInterval(routes[gateway.Network])
+		gateway.Generation, gateway.Tenant = zones[gateway.Slot].Generation, zones[gateway.Slot].Tenant
+		gateway.BroadcastInterval = responder.ComputeBroadcastInterval(routes[gateway.Network])
 	}
 	return view
 }

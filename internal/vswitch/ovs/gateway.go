@@ -44,6 +44,7 @@ type gatewayLink struct {
 	retainedZones atomic.Pointer[[]uint16]
 	// settled is a result of gateway.Elector.ListSettled. Only the Elector's goroutine writes it, under Switch.healthMutex.
 	settled map[uint16]uint64
+	owners  translationOwners
 }
 
 func (g *gatewayLink) listUnsettled(requirements vswitch.Requirements) (slots []uint16) {
@@ -188,9 +189,10 @@ func (s *Switch) addSwitchState(view *gateway.View) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	link := s.liveLink.Load()
+	isUsable := link != nil && !link.needsSynchronize && s.loadLedger(false) == nil
 	for _, current := range view.Gateways {
 		_, isUsed := s.zones.used[current.Slot]
-		current.IsInstalled = isUsed && link != nil && !link.needsSynchronize
+		current.IsInstalled = isUsed && isUsable
 		current.IsUnmapped = slices.Contains(health.UnmappedNetworks, current.Network) ||
 			len(current.Candidates) > 1 && slices.Contains(health.DisconnectedNetworks, current.Network)
 	}
@@ -219,7 +221,7 @@ func (h *electorHost) IsCurrent() bool { return h.owner.gateways.isCurrent.Load(
 // StartListing implements gateway.Host.
 func (h *electorHost) StartListing(zones []uint16) {
 	h.workers.Go(func() {
-		translations, err := h.owner.getDatapath().listTranslations(zones)
+		translations, err := h.owner.listOwnedTranslations(zones)
 		if err != nil {
 			h.owner.logger.Warn("cannot transfer the connections of a gateway", "error", err)
 		}
@@ -245,22 +247,30 @@ func (d datapath) listTranslations(zones []uint16) (conntrack.Translations, erro
 // StartFlush implements gateway.Host.
 func (h *electorHost) StartFlush(zones []uint16) {
 	h.workers.Go(func() {
-		if err := h.owner.flushGatewayZones(zones); err != nil {
-			h.owner.logger.Warn("cannot flush the conntrack zone of a gateway that has moved", "error", err)
+		err := h.owner.flushGatewayZones(zones)
+		if err != nil && h.ctx.Err() == nil {
+			h.owner.logger.Warn("cannot flush the conntrack zone of a gateway, and claims it only afterwards", "error", err)
 		}
-		h.deliverResult(func(elector *gateway.Elector) { elector.HandleFlush(zones) })
+		h.deliverResult(func(elector *gateway.Elector) { elector.HandleFlush(zones, err == nil) })
 	})
 }
 
 // flushGatewayZones lets writes pass between the walks of the userspace datapath.
 func (s *Switch) flushGatewayZones(zones []uint16) (err error) {
-	if target := s.getDatapath(); target.kind == kernelDatapath {
-		return target.deleteKernelEntries(zones)
+	target := s.getDatapath()
+	if target.kind == kernelDatapath && target.deleteKernelEntries(zones) == nil {
+		return nil
 	}
+	zones = s.removeEmptyZones(target, zones)
 	for index := 0; index < len(zones) && err == nil; index++ {
 		err = s.flushZone(zones[index])
 	}
 	return err
+}
+
+// GetSourceOwner implements gateway.Host.
+func (h *electorHost) GetSourceOwner(zone uint16, source entry.IP) uint32 {
+	return h.owner.gateways.owners.getOwner(zone, source)
 }
 
 // AcceptAnySequence implements gateway.Host.

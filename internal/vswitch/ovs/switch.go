@@ -194,6 +194,9 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	}
 	s.state.Store(&state)
 	s.loadOrigin()
+	if err := s.gateways.owners.loadPending(config); err != nil {
+		logger.Warn("discarding the addresses whose translations have ended; those stay until they expire", "error", err)
+	}
 	s.zones, err = loadZoneOwnerFile(config)
 	if err != nil {
 		logger.Warn("discarding the owners of the conntrack zones; the entries of deleted ports stay until they expire", "error", err)
@@ -220,6 +223,7 @@ func Open(ctx context.Context, config Config) (*Switch, error) {
 	s.workers.Go(func() { s.maintainContinuously(lifetime) })
 	s.workers.Go(func() { s.limitConnections(lifetime) })
 	s.workers.Go(func() { s.flushContinuously(lifetime) })
+	s.workers.Go(func() { s.endTranslationsContinuously(lifetime) })
 	s.workers.Go(func() { s.guardMegaflows(lifetime) })
 	s.workers.Go(func() { s.measureRevalidation(lifetime) })
 	s.workers.Go(func() { s.refreshContinuously(lifetime) })

@@ -83,6 +83,8 @@ type tableChange struct {
 	// meteredFlows has the desired flows that use a meter, also those that need no write. It has all if isWholeTable.
 	meteredFlows []openflow.Flow
 	isWholeTable bool
+	// desired is the table after the change, if isWholeTable.
+	desired []flow.Flow
 	// pendingViewGrowth is the number of views that the change opens, less those that it closes.
 	pendingViewGrowth int
 	// zones has the owners of all zones after the change. It is nil if they are known to stay.
@@ -143,7 +145,7 @@ func planBatch(installed tableDigest, batch *vswitch.Batch) (change tableChange)
 
 // planDifference returns the writes that turn current, whose digest is installed, into desired.
 func planDifference(installed tableDigest, current []openflow.Flow, desired []flow.Flow) (change tableChange) {
-	change.zones, change.isWholeTable = collectZoneOwners(desired), true
+	change.zones, change.isWholeTable, change.desired = collectZoneOwners(desired), true, desired
 	retained := make(map[openflow.FlowID]bool, len(desired))
 	for _, put := range desired {
 		encoded := encodeFlow(put)

@@ -163,6 +163,9 @@ func (s *Switch) writeChange(fence vswitch.Fence, mode vswitch.SynchronizeMode, 
 	if err := s.claimRole(&next, mode == vswitch.Adopt || !previous.Fence.IsPinned()); err != nil {
 		return err
 	}
+	if err := s.endTranslations(change); err != nil {
+		return err
+	}
 	if change.zones == nil {
 		return s.commitChange(previous, next, change)
 	}
