@@ -18,7 +18,9 @@ Reading `flow.c` and `packets.c` of Open vSwitch for the second kind found two m
 - It leaves all fields of an ARP packet at 0 unless the hardware type is Ethernet, while Linux accepts IEEE 802 too. A pair for all addresses could so announce any port's IPv4 address to a physical network.
 - It sets only the first link-layer option of a neighbor message. With the other type in front, any port could give its own address another machine's MAC.
 
-**Fix,** at feature version 6. Table 93 corrects the tenant after the lookup, as tables 31, 53 and 54 do for IPv4: a packet from a gateway keeps the outside MAC until its output, a sender looks up its route if the address is in no prefix of the router, and members in provider networks have IPv4's two entries. Tables 10 and 73 drop what has no parsed address, and table 94 reads the option again after a recirculation. A cluster that has not been raised keeps the holes, because only flows see these packets.
+**Fix,** at feature version 6. Table 93 corrects the tenant after the lookup, as tables 31, 53 and 54 do for IPv4: a packet from a gateway keeps the outside MAC until its output, a sender looks up its route if the address is in no prefix of the router, and members in provider networks have IPv4's two entries. Tables 10 and 73 drop what has no parsed address, and table 94 reads an option that it has changed again after a recirculation. A cluster that has not been raised keeps the holes, because only flows see these packets.
+
+A first version recirculated every message. `TestKernelDatapath/IPv6PortSecurity` then lost an advertisement: after `pop_mpls`, Open vSwitch leaves the target and the option out of the kernel's flow, so the flow of one message took all others. A changed option takes the slow path, where each packet is translated.
 
 Dropping the gateway's packets from a pair's address would have been shorter, but rules for a CIDR admit them in IPv4.
 
@@ -26,4 +28,4 @@ Dropping the gateway's packets from a pair's address would have been shorter, bu
 
 **Tests.** The mirror, `TestMirrorFindsTheGuardsThatFeatureVersion5Lacks`, and on both datapaths `TestOutsideIPv6AddressIsNoMemberByAPair` and `TestMessagesThatTheSwitchCannotParseAreDropped`. The oracle of the differential test no longer counts a /128 pair for a port in another tenant's network.
 
-**Cost.** 22 static flows, one for each local port in a provider network or in another tenant's, one for each IPv6 CIDR and two for each port with IPv6 pairs of a provider network, and a second entry for each IPv6 member there. IPv4 gains no lookup. A tracked IPv6 packet takes one more for each local port, and up to five more if its remote address is a pair outside the router's CIDRs. A neighbor message with an option passes the datapath once more.
+**Cost.** 26 static flows, one for each local port in a provider network or in another tenant's, one for each IPv6 CIDR and two for each port with IPv6 pairs of a provider network, and a second entry for each IPv6 member there. IPv4 gains no lookup. A tracked IPv6 packet takes one more for each local port, and up to five more if its remote address is a pair outside the router's CIDRs. A neighbor message whose option changes passes the datapath once more.

@@ -6,7 +6,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// TableIPv6ClaimMAC reads the link-layer option of a port's neighbor message again, after TableIPv6Claim has set it.
+// TableIPv6ClaimMAC makes the link-layer option of a port's neighbor message the port's MAC, or drops the message.
 const TableIPv6ClaimMAC Table = 94
 
 // unparsedFeature drops a port's ARP and neighbor messages that Open vSwitch reads otherwise than their receivers do.
@@ -20,15 +20,34 @@ var unparsedFeature = feature{
 		[]Rule{{Table: TableIPv6ClaimMAC}}),
 }
 
+// Values of registerIPv6Kind in TableIPv6ClaimMAC.
+const (
+	// optionCorrect is the result of TableIPv6OwnClaim for the port's MAC.
+	optionCorrect = kindUnknown + iota
+	optionUnread
+	optionWrong
+	optionRewritten
+	optionUnchangeable
+)
+
 func newUnparsedRules(icmpType uint64, claimed, option Field) []Rule {
+	newStateRule := func(state uint64, actions ...Action) Rule {
+		return newIPv6Rule(TableIPv6ClaimMAC, priorityNormal, matchDiscovery(icmpType, matchExact(registerIPv6Kind, state)), actions...)
+	}
+	compareOption := func(mismatchState uint64) []Action {
+		return []Action{
+			Push{FieldEthDestination}, Move{option, FieldEthDestination}, SetField{registerIPv6Kind, mismatchState}, Resubmit{TableIPv6OwnClaim}, Pop{FieldEthDestination}, Resubmit{TableIPv6ClaimMAC},
+		}
+	}
 	return []Rule{
-		// It reports the target :: and no option for a message that repeats an option.
+		// Open vSwitch reports the target :: and no option for a message that repeats an option.
 		newIPv6Rule(TableIPv6Sender, priorityService+1, matchIPv6Prefix(FieldNeighborTarget, entry.IPv6{}.AsPrefix(), matchDiscovery(icmpType)...)),
-		// It sets only the first link-layer option of either type. The recirculation parses the result, and TableIPv6OwnClaim compares it with the port's MAC.
-		newIPv6Rule(TableIPv6Claim, priorityNormal+1, matchDiscovery(icmpType),
-			Move{FieldEthSource, option}, SetField{registerIPv6Kind, kindPort}, PushMPLS{}, PopMPLS{EthTypeIPv6}, Resubmit{TableIPv6ClaimMAC}),
-		newIPv6Rule(TableIPv6ClaimMAC, priorityNormal, matchDiscovery(icmpType, matchExact(registerIPv6Kind, kindPort)),
-			Push{FieldEthDestination}, Move{option, FieldEthDestination}, SetField{registerIPv6Kind, kindPhysical}, Resubmit{TableIPv6OwnClaim}, Pop{FieldEthDestination}, Resubmit{TableIPv6ClaimMAC}),
-		newIPv6Rule(TableIPv6ClaimMAC, priorityNormal, matchDiscovery(icmpType, matchExact(registerIPv6Kind, kindUnknown)), newClaimLookup(claimed)...),
+		newIPv6Rule(TableIPv6Claim, priorityNormal+1, matchDiscovery(icmpType), SetField{registerIPv6Kind, optionUnread}, Resubmit{TableIPv6ClaimMAC}),
+		newStateRule(optionUnread, compareOption(optionWrong)...),
+		// It sets only the first link-layer option of either type, so a recirculation parses the result. The kernel's flow for a pass that
+		// ends in PopMPLS matches neither the target nor the option. That is safe only because a changed option takes the slow path.
+		newStateRule(optionWrong, Move{FieldEthSource, option}, SetField{registerIPv6Kind, optionRewritten}, PushMPLS{}, PopMPLS{EthTypeIPv6}, Resubmit{TableIPv6ClaimMAC}),
+		newStateRule(optionRewritten, compareOption(optionUnchangeable)...),
+		newStateRule(optionCorrect, newClaimLookup(claimed)...),
 	}
 }

@@ -59,8 +59,6 @@ func TestMessagesThatTheSwitchCannotParseAreDropped(t *testing.T) {
 		s := newProviderSite(t)
 		upstream, _ := s.addProviderIPv6(t, "")
 		sender, victim := s.addIPv6Machine(t, 0, "public", "198.51.100.20", "open6"), s.addIPv6Machine(t, 1, "public", "198.51.100.21", "open6")
-		s.addPair(t, sender, "::/0", "")
-		s.addPair(t, sender, "0.0.0.0/0", "")
 		sender.waitForPing(t, upstream)
 
 		marker := []byte("forged")
@@ -74,7 +72,32 @@ func TestMessagesThatTheSwitchCannotParseAreDropped(t *testing.T) {
 		}
 		ownMAC, otherMAC := parseMAC(sender.port.Mac).AsSlice(), parseMAC(victim.port.Mac).AsSlice()
 		ownOption, otherOption := layers.ICMPv6Option{Type: layers.ICMPv6OptTargetAddress, Data: ownMAC}, layers.ICMPv6Option{Type: layers.ICMPv6OptTargetAddress, Data: otherMAC}
+		received := upstream.startCapture(t)
+		requireOwnMAC := func(option layers.ICMPv6Option) {
+			countArrived := func() int {
+				return len(received.selectPackets(func(packet gopacket.Packet) bool {
+					return bytes.HasSuffix(packet.Data(), slices.Concat(ownMAC, []byte{253, 1}, marker))
+				}))
+			}
+			count := countArrived()
+			advertise(sender.ip, option)
+			ovstest.WaitUntil(t, "the advertisement has arrived with the port's MAC", func() bool { return countArrived() > count })
+			sender.waitForPing(t, upstream)
+		}
+
+		// The cached flows of a valid advertisement must admit no other target.
+		requireOwnMAC(ownOption)
 		stop := upstream.countFrames(t, marker)
+		for _, option := range []layers.ICMPv6Option{ownOption, otherOption} {
+			advertise(netip.MustParseAddr("2001:db8:100::222"), option)
+		}
+		sender.waitForPing(t, upstream)
+		require.Zero(t, stop(), "advertisements of another address")
+		requireOwnMAC(otherOption)
+
+		s.addPair(t, sender, "::/0", "")
+		s.addPair(t, sender, "0.0.0.0/0", "")
+		stop = upstream.countFrames(t, marker)
 		advertise(victim.ip, ownOption, ownOption)
 		advertise(sender.ip, otherOption, otherOption)
 		advertise(sender.ip, layers.ICMPv6Option{Type: layers.ICMPv6OptSourceAddress, Data: ownMAC}, otherOption)
@@ -87,13 +110,5 @@ func TestMessagesThatTheSwitchCannotParseAreDropped(t *testing.T) {
 		sender.waitForPing(t, upstream)
 		sender.waitForPing(t, victim)
 		require.Zero(t, stop(), "forged frames on the physical network")
-
-		received := upstream.startCapture(t)
-		ovstest.WaitUntil(t, "an advertisement with one option has arrived with the port's MAC", func() bool {
-			advertise(sender.ip, otherOption)
-			return len(received.selectPackets(func(packet gopacket.Packet) bool {
-				return bytes.HasSuffix(packet.Data(), slices.Concat(ownMAC, []byte{253, 1}, marker))
-			})) > 0
-		})
 	})
 }
