@@ -29,10 +29,10 @@ type refusingSwitch struct {
 	installedCount int
 }
 
-func (s *refusingSwitch) GetForeignOrigin() string              { return "it had a flow" }
-func (s *refusingSwitch) SetViewReader(vswitch.ViewReader)      {}
-func (s *refusingSwitch) SetInstalledBindings(vswitch.Bindings) { s.installedCount++ }
-func (s *refusingSwitch) SetRequirements(vswitch.Requirements)  {}
+func (s *refusingSwitch) GetForeignOrigin() string                               { return "it had a flow" }
+func (s *refusingSwitch) SetViewReader(vswitch.ViewReader, *vswitch.ViewChanges) {}
+func (s *refusingSwitch) SetInstalledBindings(vswitch.Bindings)                  { s.installedCount++ }
+func (s *refusingSwitch) SetRequirements(vswitch.Requirements)                   {}
 
 func (s *refusingSwitch) Synchronize(fence vswitch.Fence, desired []flow.Flow, mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
 	if mode == vswitch.Adopt {

@@ -120,11 +120,13 @@ func (t *table) retainWholeInput() {
 func (t *table) writePreview(mode vswitch.SynchronizeMode) (vswitch.Difference, error) {
 	held := t.input
 	t.input = t.preview
+	t.viewChanges.ReplaceView()
 	t.needsSynchronize.Store(true)
 	difference, err := t.performWrite(t.takeWrite(), mode)
 	// After a commit the switch is the agent's, and switchError reports what has failed since.
 	if err != nil && difference == (vswitch.Difference{}) {
 		t.input = held
+		t.viewChanges.ReplaceView()
 		if t.host != nil {
 			t.host.SetRequirements(collectRequirements(held.Select(hasRequirements)))
 		}

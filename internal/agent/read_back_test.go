@@ -29,13 +29,13 @@ type slowReadingSwitch struct {
 	synchronizeCount, readingCount int
 }
 
-func (s *slowReadingSwitch) SetViewReader(vswitch.ViewReader)      {}
-func (s *slowReadingSwitch) SetInstalledBindings(vswitch.Bindings) {}
-func (s *slowReadingSwitch) SetRequirements(vswitch.Requirements)  {}
-func (s *slowReadingSwitch) TakeReadBackRequest() bool             { return true }
-func (s *slowReadingSwitch) Invalidated() <-chan struct{}          { return s.invalidated }
-func (s *slowReadingSwitch) CanResume(vswitch.Bindings) bool       { return !s.refusesResumption }
-func (s *slowReadingSwitch) Close()                                {}
+func (s *slowReadingSwitch) SetViewReader(vswitch.ViewReader, *vswitch.ViewChanges) {}
+func (s *slowReadingSwitch) SetInstalledBindings(vswitch.Bindings)                  {}
+func (s *slowReadingSwitch) SetRequirements(vswitch.Requirements)                   {}
+func (s *slowReadingSwitch) TakeReadBackRequest() bool                              { return true }
+func (s *slowReadingSwitch) Invalidated() <-chan struct{}                           { return s.invalidated }
+func (s *slowReadingSwitch) CanResume(vswitch.Bindings) bool                        { return !s.refusesResumption }
+func (s *slowReadingSwitch) Close()                                                 {}
 
 func (s *slowReadingSwitch) StartReadBack([]flow.Flow) vswitch.ReadBack {
 	s.readingCount++

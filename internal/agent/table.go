@@ -63,6 +63,9 @@ type table struct {
 	holdReason, switchError atomic.Pointer[string]
 	driftCount              atomic.Uint64
 
+	// viewChanges has those of input for host. It is nil for a simulated switch.
+	viewChanges *vswitch.ViewChanges
+
 	slices sliceState
 
 	waiting           waitingDeltas
@@ -82,7 +85,8 @@ func newTable(target vswitch.Switch, runtimeDirectory string, loader *InputLoade
 	t.host, _ = target.(vswitch.Host)
 	t.reader = newBackgroundReader(target)
 	if t.host != nil {
-		defer t.host.SetViewReader(t.readView)
+		t.viewChanges = new(vswitch.ViewChanges)
+		defer t.host.SetViewReader(t.readView, t.viewChanges)
 	}
 	if runtimeDirectory == "" {
 		return t, nil
@@ -194,6 +198,7 @@ func (t *table) holdForeignSwitch(reason string) {
 	defer t.mutex.Unlock()
 	t.logger.Error("holding the table until an operator runs adopt", "reason", reason)
 	t.preview, t.input, t.pending = cmp.Or(t.preview, t.input), &reconcile.Input{}, nil
+	t.viewChanges.ReplaceView()
 	t.retained.discardFrames()
 	t.retained.remove()
 	t.holdReason.Store(&reason)
@@ -285,6 +290,8 @@ func (t *table) scheduleWrite(change *reconcile.Change) (isInline bool) {
 func (t *table) commit(change *reconcile.Change) {
 	phasetrace.RecordSwitch(phasetrace.Received, t.input.GetFence().Hypervisor, t.input.GetFence().Version)
 	t.pacer.recordArrival()
+	t.viewChanges.AddRecords(change.Removed)
+	t.viewChanges.AddRecords(change.Added)
 	if !change.IsSnapshot {
 		t.retained.addDeltaEnd(change.BaseVersion, t.input)
 	}

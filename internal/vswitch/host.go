@@ -13,8 +13,8 @@ type Host interface {
 	// SetRequirements replaces the requirements, which the caller must not modify
 	// afterwards. It performs no I/O, and GetHealth reflects them when it returns.
 	SetRequirements(requirements Requirements)
-	// SetViewReader gives the Host the view from which it answers guests. It is called once.
-	SetViewReader(read ViewReader)
+	// SetViewReader gives the Host the view from which it answers guests, and its changes. It is called once.
+	SetViewReader(read ViewReader, changes *ViewChanges)
 	// TakeReadBackRequest reports whether Switch.Invalidated has had another cause than the bindings since its last call.
 	TakeReadBackRequest() bool
 	// SetInstalledBindings follows each write of other bindings, and each Synchronize. A

@@ -61,6 +61,6 @@ func (f *fixture) setResidentView() (viewMutex *sync.Mutex) {
 		if partition := entry.NewPartitionID(entry.PartitionNetwork, 1); isSelected(partition) {
 			visit(entry.Record{Partition: partition, Entry: entry.Neighbor{IP: 3, MAC: 2, Owner: 4}.Encode()})
 		}
-	})
+	}, nil)
 	return viewMutex
 }

@@ -26,10 +26,11 @@ const (
 )
 
 // SetViewReader implements vswitch.Host.
-func (s *Switch) SetViewReader(read vswitch.ViewReader) {
+func (s *Switch) SetViewReader(read vswitch.ViewReader, changes *vswitch.ViewChanges) {
 	s.readInitialPorts(read)
 	slots, _ := responder.ListStationarySlots(read)
 	s.stationarySlots.Store(&stationarySlots{slots, s.GetState().Fence.Epoch})
+	s.viewChanges = changes
 	s.viewReader.Store(&read)
 }
 
@@ -89,7 +90,7 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 	if _, err := learned.repairFlows(s.isOwned.Load()); err != nil {
 		learned.monitor = nil // The first tick repeats it, unless the connection has ended.
 	}
-	handler, ticks := responder.New(learned, s.readView, learned.listRules()), time.Tick(responder.TickInterval)
+	handler, ticks := responder.New(learned, s.readView, s.viewChanges, learned.listRules()), time.Tick(responder.TickInterval)
 	var lastWarning time.Time
 	queue, alwaysReady := responder.NewQueue(), make(chan struct{})
 	close(alwaysReady)
@@ -98,9 +99,13 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 		for range len(packets) {
 			queue.Add(<-packets)
 		}
-		hasPacket := alwaysReady
+		// While both are ready, packets and jobs get equal numbers of turns.
+		hasPacket, hasJob := alwaysReady, alwaysReady
 		if queue.IsEmpty() {
 			hasPacket = nil
+		}
+		if !handler.HasJob() {
+			hasJob = nil
 		}
 		select {
 		case <-connection.Done():
@@ -109,20 +114,22 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 			queue.Add(packet)
 		case <-hasPacket:
 			err = queue.HandleNext(handler.HandlePacket)
+		case <-hasJob:
+			err = handler.RunTurn()
 		case changes := <-s.changedNeighbors:
 			for range len(s.changedNeighbors) {
 				changes = append(changes, <-s.changedNeighbors...)
 			}
-			err = handler.HandleWrite(changes)
+			handler.HandleWrite(changes)
 		case <-learned.timer.C:
 			err = learned.writeHeld()
 		case <-s.localSignal:
-			err = handler.HandleWrite(nil)
+			handler.HandleWrite(nil)
 		case <-ticks:
 			queue.Tick()
 			var isChanged bool
 			if isChanged, err = learned.repairFlowsIfDue(s.liveLink.Load(), s.isOwned.Load()); isChanged {
-				handler = responder.New(learned, s.readView, learned.listRules())
+				handler = responder.New(learned, s.readView, s.viewChanges, learned.listRules())
 			}
 			err = errors.Join(err, handler.Tick())
 			s.reportAuxiliaryTask(taskLearnedFile, learned.saveRules())

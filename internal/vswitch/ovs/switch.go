@@ -81,6 +81,8 @@ type Switch struct {
 	hasDatabaseLimits atomic.Bool
 
 	viewReader atomic.Pointer[vswitch.ViewReader]
+	// viewChanges is set before viewReader.
+	viewChanges *vswitch.ViewChanges
 	// changedNeighbors passes the neighbors of a write to respondToPackets.
 	changedNeighbors chan []responder.NeighborChange
 	// localSignal tells it, and migrationSignal tells transferContinuously, of a write that may add a local address or a migration.

@@ -61,9 +61,9 @@ func (r *Responder) findLease(port *localPort) *lease {
 		return nil
 	}
 	found, dnsServers := &lease{ip: port.ips[0], metadataIP: port.metadataIP}, map[uint8]entry.IP{}
-	r.readPartition(entry.PartitionServices, port.network, func(record entry.Record) {
+	for _, record := range r.readServices(port.network) {
 		if subnet, isOfSubnet := record.GetSubnet(); isOfSubnet && !subnet.Contains(found.ip) {
-			return
+			continue
 		}
 		switch record.Kind() {
 		case entry.KindDHCPServer, entry.KindSubnetDHCPServer:
@@ -79,7 +79,7 @@ func (r *Responder) findLease(port *localPort) *lease {
 		case entry.KindSubnetRoute:
 			found.addRoute(record.SubnetRoute().GuestRoute)
 		}
-	})
+	}
 	if found.LeaseSeconds == 0 {
 		return nil
 	}

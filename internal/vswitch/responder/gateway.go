@@ -13,8 +13,7 @@ import (
 // askWithoutAddress asks destination for an address of a provider network without a sender IP (RFC 5227), because another
 // hypervisor may hold the local gateways there, and the floating IPs of virtual IPs. Without those, it asks only if mayBePhysical holds.
 func (r *Responder) askWithoutAddress(local *localView, network *networkView, key flow.LearnedKey, destination entry.MAC) error {
-	hasFloatingIP := slices.ContainsFunc(local.floatingIPs, func(floating entry.FloatingIP) bool { return floating.Network == key.Network })
-	isNeeded := hasFloatingIP || slices.Contains(local.gatewayNetworks, key.Network) || local.isProvider(key.Network) && r.mayBePhysical(network, key)
+	isNeeded := len(local.floatingIPs[key.Network]) > 0 || slices.Contains(local.gatewayNetworks, key.Network) || local.isProvider(key.Network) && r.mayBePhysical(network, key)
 	if !isNeeded || !isUnicast(key.IP) {
 		return nil
 	}
@@ -39,11 +38,11 @@ func (r *Responder) resolveDefaultNextHops(local *localView) (err error) {
 				keys = append(keys, flow.LearnedKey{Network: network, IP: route.NextHop})
 			}
 		}
-		r.readPartition(entry.PartitionServices, network, func(record entry.Record) {
+		for _, record := range r.readServices(network) {
 			if record.Kind() == entry.KindIPv6Subnet && !record.IPv6Subnet().Gateway.IsZero() {
 				keys = append(keys, flow.LearnedKey{Network: network, IPv6: record.IPv6Subnet().Gateway})
 			}
-		})
+		}
 		for _, key := range keys {
 			if r.learned[network][key] != nil || r.queries[key] != nil {
 				continue

@@ -2,6 +2,7 @@ package responder
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -155,27 +156,30 @@ type ipv6GuestState struct {
 	placement        ipv6Placement
 }
 
-// tickIPv6 sends the periodic messages of the local ports with IPv6.
-func (r *Responder) tickIPv6(local *localView) (err error) {
-	var options *ipv6Options
+// tickIPv6 schedules the periodic messages of the local ports with IPv6.
+func (r *Responder) tickIPv6(local *localView) {
 	guests := make(map[ipv6Guest]*ipv6GuestState, len(r.ipv6Guests))
 	for _, port := range local.ports {
 		if !port.hasIPv6() {
 			continue
 		}
-		if options == nil {
-			options = r.readIPv6Options()
-		}
-		guest := ipv6Guest{port.slot, port.name, port.network}
-		state := r.ipv6Guests[guest]
-		if state == nil {
-			state = new(ipv6GuestState)
-		}
-		guests[guest] = state
-		err = errors.Join(err, r.advertiseIfDue(port, state, options.newRouterAdvertisement(port)), r.announceIPv6Placement(local, port, &state.placement))
+		guest := port.getIPv6Guest()
+		guests[guest] = cmp.Or(r.ipv6Guests[guest], new(ipv6GuestState))
+		scheduleItems(r, port.getAccount(), jobID{kind: jobAdvertisement, slot: port.slot}, []ipv6Guest{guest}, r.tickIPv6Guest)
 	}
 	r.ipv6Guests = guests
-	return err
+}
+
+func (p *localPort) getIPv6Guest() ipv6Guest { return ipv6Guest{p.slot, p.name, p.network} }
+
+func (r *Responder) tickIPv6Guest(guest ipv6Guest) error {
+	local, state := r.readLocalView(), r.ipv6Guests[guest]
+	port := local.ports[guest.slot]
+	if state == nil || port == nil || !port.hasIPv6() || port.getIPv6Guest() != guest {
+		return nil
+	}
+	r.announceIPv6Placement(local, port, &state.placement)
+	return r.advertiseIfDue(port, state, r.readIPv6Options().newRouterAdvertisement(port))
 }
 
 // advertiseIfDue sends next, which may be nil, at once if it differs from the previous advertisement.

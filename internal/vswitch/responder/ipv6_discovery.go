@@ -113,8 +113,7 @@ func (r *Responder) announceGateway(local *localView, network uint32, holder end
 func (r *Responder) learnFromIPv6Provider(packet *Packet) (err error) {
 	number := packet.getNetwork()
 	if decodeLayer[*layers.ICMPv6RouterAdvertisement](packet.Frame) != nil {
-		_, err = r.sendToIPv6Guests(r.readLocalView(), number, 0, packet.Frame)
-		return err
+		return r.sendToIPv6Guests(r.readLocalView(), number, 0, packet.Frame)
 	}
 	message := decodeNeighborMessage(packet.Frame)
 	if message == nil || !message.isAdvertisement || message.target.ip == flow.AgentIPv6 {
@@ -133,39 +132,9 @@ func (r *Responder) learnFromIPv6Provider(packet *Packet) (err error) {
 		_, err = r.learnIPv6Holder(local, number, message.target)
 	}
 	if isMulticast {
-		_, sendErr := r.sendToIPv6Guests(local, number, message.target.mac, packet.Frame)
-		err = errors.Join(err, sendErr)
+		err = errors.Join(err, r.sendToIPv6Guests(local, number, message.target.mac, packet.Frame))
 	}
 	return err
-}
-
-// announceIPv6Changes is announceToGuests for the written flows of IPv6 addresses.
-func (r *Responder) announceIPv6Changes(local *localView, changes []NeighborChange) error {
-	// Of several changes of an address only the last counts.
-	latest := map[flow.LearnedKey]NeighborChange{}
-	for _, change := range changes {
-		key := flow.LearnedKey{Network: change.Network, IPv6: change.IPv6.IP}
-		_, wasLearned := r.forgottenAges[key]
-		_, hasArrival := r.arrivalAges[change.Network]
-		_, isRepeated := latest[key]
-		if !change.IsNew || isRepeated || wasLearned || hasArrival || r.learned[key.Network][key] != nil {
-			latest[key] = change
-		}
-	}
-	hasGuests, frameCount := map[uint32]bool{}, 0
-	for _, port := range local.ports {
-		hasGuests[port.network] = hasGuests[port.network] || port.hasIPv6()
-	}
-	for key, change := range latest {
-		if !hasGuests[key.Network] || key.IPv6 == flow.AgentIPv6 { // Before feature version 6, a port can have that address.
-			continue
-		}
-		count, err := r.sendToIPv6Guests(local, key.Network, change.IPv6.MAC, encodeIPv6Announcement(endpoint{key.IPv6, change.IPv6.MAC}, r.getRouterFlag(key.Network, change.IPv6.MAC)))
-		if frameCount += count; err != nil || frameCount >= maxAnnouncementCount {
-			return err
-		}
-	}
-	return nil
 }
 
 // ipv6Placement is where a port's addresses were last announced on a physical network.
@@ -178,9 +147,9 @@ type ipv6Placement struct {
 
 // announceIPv6Placement tells a physical network where the addresses of port are, in the first ticks of a placement. Later the guest's
 // own answers do that, because each solicitation reaches it. Only the guest knows where a migrating port is.
-func (r *Responder) announceIPv6Placement(local *localView, port *localPort, known *ipv6Placement) (err error) {
+func (r *Responder) announceIPv6Placement(local *localView, port *localPort, known *ipv6Placement) {
 	if !local.isProvider(port.network) {
-		return nil
+		return
 	}
 	current := ipv6Placement{local.providers[port.network], port.mac, port.listOwnIPv6(), placementState{known.age + 1, port.isMigrating()}}
 	if current.segment != known.segment || current.mac != known.mac || !slices.Equal(current.ips, known.ips) || known.isMigrating {
@@ -188,15 +157,18 @@ func (r *Responder) announceIPv6Placement(local *localView, port *localPort, kno
 	}
 	*known = current
 	if current.isMigrating || current.age > maxConfirmationAge || !isAnnouncementDue(current.age) {
-		return nil
+		return
 	}
-	flags := r.getRouterFlag(port.network, port.mac)
-	for _, ip := range current.ips {
+	scheduleItems(r, port.getAccount(), jobID{kind: jobIPv6Placement, slot: port.slot}, current.ips, func(ip entry.IPv6) error {
+		local := r.readLocalView()
+		port := local.ports[port.slot]
+		if port == nil || port.mac != current.mac || port.isMigrating() || !local.isProvider(port.network) || !port.ownsAddress(ip.Addr()) {
+			return nil
+		}
 		// Before feature version 6, the tenant of a port with an alias chooses this address, which may be a physical machine's.
 		if guestMAC := port.ipv6Sources[0].MAC; guestMAC != port.mac && ip == guestMAC.ComputeLinkLocal() {
-			continue
+			return nil
 		}
-		err = errors.Join(err, r.sendToProvider(port.network, encodeIPv6Announcement(endpoint{ip, port.mac}, flags)))
-	}
-	return err
+		return r.sendToProvider(port.network, encodeIPv6Announcement(endpoint{ip, port.mac}, r.getRouterFlag(port.network, port.mac)))
+	})
 }

@@ -143,7 +143,6 @@ func (r *Responder) answerIPv6(slot uint16, frame []byte) error {
 }
 
 // sendToIPv6Guests sends a multicast to the local ports of network that have IPv6, except the one with the MAC sender.
-func (r *Responder) sendToIPv6Guests(local *localView, network uint32, sender entry.MAC, frame []byte) (count int, err error) {
-	slots := local.selectSlots(network, func(port *localPort) bool { return port.hasIPv6() && port.mac != sender })
-	return len(slots), r.sendToPorts(slots, frame)
+func (r *Responder) sendToIPv6Guests(local *localView, network uint32, sender entry.MAC, frame []byte) error {
+	return r.sendToPorts(local.selectSlots(network, func(port *localPort) bool { return port.hasIPv6() && port.mac != sender }), frame)
 }

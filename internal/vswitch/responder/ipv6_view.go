@@ -62,6 +62,44 @@ type ipv6Addresses struct {
 	routerIPs []entry.IPv6
 	// prefixes has those of the pairs, by the MAC of their port.
 	prefixes map[entry.MAC][]entry.IPv6Prefix
+	// candidates has the same pairs, sorted by compareIPv6Candidates, and lengths has their distinct prefix lengths.
+	candidates []ipv6Candidate
+	lengths    []uint8
+}
+
+type ipv6Candidate struct {
+	prefix entry.IPv6Prefix
+	mac    entry.MAC
+}
+
+// compareIPv6Candidates puts a prefix directly before those that it contains.
+func compareIPv6Candidates(a, b ipv6Candidate) int {
+	return cmp.Or(cmp.Compare(a.prefix.IP.High, b.prefix.IP.High), cmp.Compare(a.prefix.IP.Low, b.prefix.IP.Low), cmp.Compare(a.prefix.Length, b.prefix.Length))
+}
+
+// sortCandidates follows the last addEntry. It also sorts the prefixes of each port.
+func (a *ipv6Addresses) sortCandidates() {
+	slices.SortFunc(a.candidates, compareIPv6Candidates)
+	for _, candidate := range a.candidates {
+		a.prefixes[candidate.mac] = append(a.prefixes[candidate.mac], candidate.prefix)
+		if index, found := slices.BinarySearch(a.lengths, candidate.prefix.Length); !found {
+			a.lengths = slices.Insert(a.lengths, index, candidate.prefix.Length)
+		}
+	}
+}
+
+// findCandidates returns the candidates whose prefix is prefix, and with includesContained also those inside it.
+func (a *ipv6Addresses) findCandidates(prefix entry.IPv6Prefix, includesContained bool) []ipv6Candidate {
+	start, _ := slices.BinarySearchFunc(a.candidates, ipv6Candidate{prefix: prefix}, compareIPv6Candidates)
+	end := start
+	for end < len(a.candidates) && (a.candidates[end].prefix == prefix || includesContained && prefix.Contains(a.candidates[end].prefix.IP)) {
+		end++
+	}
+	return a.candidates[start:end]
+}
+
+func newIPv6Prefix(ip entry.IPv6, length uint8) entry.IPv6Prefix {
+	return entry.NewIPv6Prefix(netip.PrefixFrom(ip.Addr(), int(length)))
 }
 
 func (a *ipv6Addresses) addEntry(added entry.Entry) {
@@ -77,7 +115,7 @@ func (a *ipv6Addresses) addEntry(added entry.Entry) {
 		}
 	case entry.KindIPv6Candidate:
 		candidate := added.IPv6Candidate()
-		a.prefixes[candidate.MAC] = append(a.prefixes[candidate.MAC], candidate.Prefix)
+		a.candidates = append(a.candidates, ipv6Candidate{candidate.Prefix, candidate.MAC})
 	}
 }
 
@@ -99,52 +137,62 @@ func (n *networkView) mayHold(key flow.LearnedKey, mac entry.MAC) bool {
 	if !key.IsIPv6() {
 		return n.isCandidate(key.IP, mac)
 	}
-	neighbor, isReserved := n.ipv6.assigned[key.IPv6]
-	return !neighbor.IsFixed && n.locations[mac] != 0 && isUnicastIPv6(key.IPv6) && key.IPv6 != flow.AgentIPv6 &&
-		slices.ContainsFunc(n.ipv6.prefixes[mac], func(prefix entry.IPv6Prefix) bool {
-			return prefix.Contains(key.IPv6) && (!isReserved || prefix.Length == 128)
-		})
+	minLength := n.getMinIPv6PrefixLength(key.IPv6)
+	return n.locations[mac] != 0 && slices.ContainsFunc(n.ipv6.prefixes[mac], func(prefix entry.IPv6Prefix) bool { return prefix.Length >= minLength && prefix.Contains(key.IPv6) })
+}
+
+// getMinIPv6PrefixLength is getMinPrefixLength for IPv6.
+func (n *networkView) getMinIPv6PrefixLength(ip entry.IPv6) uint8 {
+	switch neighbor, isReserved := n.ipv6.assigned[ip]; {
+	case neighbor.IsFixed || !isUnicastIPv6(ip) || ip == flow.AgentIPv6:
+		return 129
+	case isReserved:
+		return 128
+	}
+	return 0
 }
 
 // listHostsThatMayHold is listCandidateHosts.
-func (n *networkView) listHostsThatMayHold(key flow.LearnedKey) (hosts []entry.IP) {
+func (n *networkView) listHostsThatMayHold(key flow.LearnedKey) []entry.IP {
 	if !key.IsIPv6() {
 		return n.listCandidateHosts(key.IP)
 	}
-	for mac := range n.ipv6.prefixes {
-		if n.mayHold(key, mac) {
-			hosts = append(hosts, n.locations[mac], cmp.Or(n.targets[mac], n.locations[mac]))
+	hosts := map[entry.IP]bool{}
+	first, _ := slices.BinarySearch(n.ipv6.lengths, n.getMinIPv6PrefixLength(key.IPv6))
+	for _, length := range n.ipv6.lengths[first:] {
+		for _, candidate := range n.ipv6.findCandidates(newIPv6Prefix(key.IPv6, length), false) {
+			hosts[n.locations[candidate.mac]], hosts[n.targets[candidate.mac]] = true, true
 		}
 	}
-	return hosts
+	delete(hosts, 0)
+	return listKeys(hosts)
 }
 
-// listPortsWithPairs returns their MACs, some of them twice.
-func (n *networkView) listPortsWithPairs() (macs []entry.MAC) {
-	for mac := range n.prefixes {
-		macs = append(macs, mac)
-	}
-	for mac := range n.ipv6.prefixes {
-		macs = append(macs, mac)
-	}
-	return macs
-}
-
-// listIPv6Peers is listVRRPPeers for IPv6. The ports whose overlapping pair is narrowest come first.
-func (n *networkView) listIPv6Peers(mac entry.MAC) (peers []entry.MAC) {
+// listIPv6Peers is listVRRPPeers for IPv6. The ports whose overlapping pair is narrowest come first. It visits each candidate at most once.
+func (n *networkView) listIPv6Peers(mac entry.MAC) []entry.MAC {
 	lengths := map[entry.MAC]uint8{}
-	for other, prefixes := range n.ipv6.prefixes {
-		for _, prefix := range prefixes {
-			if other != mac && slices.ContainsFunc(n.ipv6.prefixes[mac], func(own entry.IPv6Prefix) bool { return own.Prefix().Overlaps(prefix.Prefix()) }) {
-				if _, isKnown := lengths[other]; !isKnown {
-					peers = append(peers, other)
-				}
-				lengths[other] = max(lengths[other], prefix.Length)
+	addPeers := func(candidates []ipv6Candidate) {
+		for _, candidate := range candidates {
+			lengths[candidate.mac] = max(lengths[candidate.mac], candidate.prefix.Length)
+		}
+	}
+	var previous entry.IPv6Prefix
+	for index, own := range n.ipv6.prefixes[mac] {
+		if index > 0 && previous.Contains(own.IP) {
+			continue
+		}
+		addPeers(n.ipv6.findCandidates(own, true))
+		for _, length := range n.ipv6.lengths {
+			if wider := newIPv6Prefix(own.IP, length); length < own.Length && (index == 0 || !wider.Contains(previous.IP)) {
+				addPeers(n.ipv6.findCandidates(wider, false))
 			}
 		}
+		previous = own
 	}
+	delete(lengths, mac)
+	peers := listKeys(lengths)
 	slices.SortFunc(peers, func(a, b entry.MAC) int { return cmp.Or(cmp.Compare(lengths[b], lengths[a]), cmp.Compare(a, b)) })
-	return peers[:min(len(peers), maxVRRPPeers)]
+	return slices.Clone(peers[:min(len(peers), maxVRRPPeers)])
 }
 
 // ipv6Subnet is an entry.IPv6Subnet with an address mode.

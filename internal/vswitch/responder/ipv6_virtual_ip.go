@@ -2,6 +2,7 @@ package responder
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
@@ -51,7 +52,7 @@ func (r *Responder) resolveIPv6NextHop(packet *Packet) error {
 	var macs []entry.MAC
 	switch port := local.ports[packet.getSlot()]; {
 	case key.IsGroup() && port != nil:
-		key.Slot, macs = port.slot, network.listIPv6Peers(port.mac)
+		key.Slot, macs = port.slot, network.getPeers(key, port.mac)
 	case r.learned[key.Network][key] != nil:
 		// The packet was already on its way, or another program has deleted the flow.
 		macs = r.learned[key.Network][key].macs
@@ -110,7 +111,7 @@ func (r *Responder) learnFromIPv6Port(packet *Packet) error {
 		return errors.Join(err, r.sendToHosts(local, port.network, askers, encodeAnswer(announcement)))
 	}
 	r.recordClaim(key)
-	_, guestErr := r.sendToIPv6Guests(local, port.network, port.mac, announcement)
+	guestErr := r.sendToIPv6Guests(local, port.network, port.mac, announcement)
 	err = errors.Join(err, guestErr, r.sendToHosts(local, port.network, r.listDomainHosts(port.network), announcement))
 	// The switch passes the guest's own multicast to a physical network.
 	if local.isProvider(port.network) && !message.destination.ip.Addr().IsMulticast() {
@@ -137,7 +138,7 @@ func (r *Responder) learnFromIPv6Tunnel(packet *Packet) error {
 		return err
 	}
 	err = r.announceGateway(local, key.Network, message.target)
-	_, guestErr := r.sendToIPv6Guests(local, key.Network, message.target.mac, replaceSourceMAC(packet.Frame, message.target.mac))
+	guestErr := r.sendToIPv6Guests(local, key.Network, message.target.mac, replaceSourceMAC(packet.Frame, message.target.mac))
 	return errors.Join(err, guestErr)
 }
 
@@ -145,7 +146,7 @@ func (r *Responder) learnFromIPv6Tunnel(packet *Packet) error {
 func (r *Responder) refreshIPv6Flow(local *localView, network *networkView, key flow.LearnedKey, learned *learnedFlow) (err error) {
 	if key.IsGroup() {
 		if port := local.ports[key.Slot]; port != nil && port.network == key.Network && port.hasIPv6() {
-			_, err = r.putLearned(key, network.listIPv6Peers(port.mac)...)
+			_, err = r.putLearned(key, network.getPeers(key, port.mac)...)
 			return err
 		}
 		return r.deleteLearned(key)
@@ -165,9 +166,8 @@ func (r *Responder) refreshIPv6Flow(local *localView, network *networkView, key 
 }
 
 // isIPv6Gateway reports whether the address of key is the gateway of a subnet.
-func (r *Responder) isIPv6Gateway(key flow.LearnedKey) (found bool) {
-	r.readPartition(entry.PartitionServices, key.Network, func(record entry.Record) {
-		found = found || record.Kind() == entry.KindIPv6Subnet && record.IPv6Subnet().Gateway == key.IPv6
+func (r *Responder) isIPv6Gateway(key flow.LearnedKey) bool {
+	return slices.ContainsFunc(r.readServices(key.Network), func(record entry.Record) bool {
+		return record.Kind() == entry.KindIPv6Subnet && record.IPv6Subnet().Gateway == key.IPv6
 	})
-	return found
 }

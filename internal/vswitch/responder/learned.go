@@ -26,7 +26,7 @@ const (
 
 	maxLearnedPerNetwork = 1024
 	maxWaitingPackets    = 8
-	// maxRepeatedQueries, for each network and tick, bounds the time for which a tick delays requests.
+	// maxRepeatedQueries, for each network and tick, bounds the broadcasts for addresses that do not exist.
 	maxRepeatedQueries = 16
 	maxForgottenCount  = 1 << 15
 	maxVRRPPeers       = 32
@@ -35,6 +35,8 @@ const (
 type learnedFlow struct {
 	macs []entry.MAC
 	age  int
+	// putTick is the tickCount at which the flow was written.
+	putTick int
 	// questionCount is the number of requests to the holder since its last answer.
 	questionCount int
 	// packetCount is the switch's counter, which has not changed for idleAge ticks.
@@ -76,7 +78,7 @@ func (r *Responder) putLearned(key flow.LearnedKey, macs ...entry.MAC) (isChange
 	}
 	err = errors.Join(err, r.target.PutLearned(key.NewRule(macs)))
 	if err == nil {
-		flows[key] = &learnedFlow{macs: macs}
+		flows[key] = &learnedFlow{macs: macs, putTick: r.tickCount}
 	}
 	return true, err
 }
@@ -102,39 +104,41 @@ func (r *Responder) adoptLearned(rules []flow.Rule) {
 	}
 }
 
+type virtualPrefixKey struct{}
+
 // mayNeedLearned spares a switch without provider networks and address pairs the dumps of repairLearned.
 func (r *Responder) mayNeedLearned(local *localView) bool {
-	isNeeded := len(r.learned)+len(local.providers) > 0
-	if !isNeeded {
+	return len(r.learned)+len(local.providers) > 0 || readCached(r, virtualPrefixKey{}, func() (found bool) {
 		r.readView(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionNetwork }, func(record entry.Record) {
-			isNeeded = isNeeded || record.Kind() == entry.KindVirtualPrefix || record.Kind() == entry.KindIPv6VirtualPrefix
+			found = found || record.Kind() == entry.KindVirtualPrefix || record.Kind() == entry.KindIPv6VirtualPrefix
 		})
-	}
-	return isNeeded
+		return found
+	})
 }
 
 // repairLearned undoes what another program has changed, and adopts the flows that it has restored. The flow monitor omits both.
-func (r *Responder) repairLearned() error {
+func (r *Responder) repairLearned(local *localView) error {
 	rules, packetCounts, err := r.target.ListLearnedWithUse()
 	if err != nil {
 		return err
 	}
 	r.adoptLearned(rules)
 	r.recordUse(packetCounts)
-	installed := make(map[flow.LearnedKey][]flow.Action, len(rules))
+	installed, listTick := make(map[flow.LearnedKey][]flow.Action, len(rules)), r.tickCount
 	for _, rule := range rules {
 		key, _ := flow.ParseLearned(rule)
 		installed[key] = rule.Actions
 	}
-	for _, flows := range r.learned {
-		for key, learned := range flows {
+	for number := range r.learned {
+		r.scheduleLearned(local.getNetworkAccount(number), jobID{kind: jobRepair, network: number}, func(key flow.LearnedKey, learned *learnedFlow) error {
 			expected := key.NewRule(learned.macs)
-			if actions, found := installed[key]; !found || !slices.Equal(actions, expected.Actions) {
-				err = errors.Join(err, r.target.PutLearned(expected))
+			if actions, found := installed[key]; learned.putTick < listTick && (!found || !slices.Equal(actions, expected.Actions)) {
+				return r.target.PutLearned(expected)
 			}
-		}
+			return nil
+		})
 	}
-	return err
+	return nil
 }
 
 // learnHolder writes the flow of holder, and resumes the packets that have waited for it.
@@ -173,7 +177,7 @@ func (r *Responder) resolveNextHop(packet *Packet) error {
 	var macs []entry.MAC
 	switch port := local.ports[packet.getSlot()]; {
 	case key.IP == flow.VRRPGroup && port != nil:
-		key.Slot, macs = port.slot, network.listVRRPPeers(port.mac)
+		key.Slot, macs = port.slot, network.getPeers(key, port.mac)
 	case r.learned[key.Network][key] != nil:
 		// The packet was already on its way, or another program has deleted the flow.
 		macs = r.learned[key.Network][key].macs
@@ -208,8 +212,8 @@ func (r *Responder) askForHolder(local *localView, network *networkView, key flo
 	}
 	// A router may ignore a sender outside its subnet. The longest common prefix selects one in the same CIDR, if there is one.
 	var sender entry.FloatingIP
-	for _, floating := range local.floatingIPs {
-		if floating.Network == key.Network && !floating.IsVirtual && (sender.IP == 0 || floating.IP^key.IP < sender.IP^key.IP) {
+	for _, floating := range local.floatingIPs[key.Network] {
+		if !floating.IsVirtual && (sender.IP == 0 || floating.IP^key.IP < sender.IP^key.IP) {
 			sender = floating
 		}
 	}
@@ -225,28 +229,38 @@ func (r *Responder) askForHolder(local *localView, network *networkView, key flo
 }
 
 // refreshLearned advances all ages.
-func (r *Responder) refreshLearned(local *localView) (err error) {
-	repeatedCounts := map[uint32]int{}
+func (r *Responder) refreshLearned(local *localView) {
+	repeated := map[uint32][]flow.LearnedKey{}
 	for key, pending := range r.queries {
 		pending.age++
 		if pending.age > maxQueryAge {
 			delete(r.queries, key)
-		} else if len(pending.packets) > 0 && repeatedCounts[key.Network] < maxRepeatedQueries {
-			repeatedCounts[key.Network]++
-			err = errors.Join(err, r.askForHolder(local, r.readNetworkView(key.Network), key, broadcastMAC))
+		} else if len(pending.packets) > 0 && len(repeated[key.Network]) < maxRepeatedQueries {
+			repeated[key.Network] = append(repeated[key.Network], key)
 		}
+	}
+	for number, keys := range repeated {
+		scheduleItems(r, local.getNetworkAccount(number), jobID{kind: jobQueries, network: number}, keys, func(key flow.LearnedKey) error {
+			if r.queries[key] == nil {
+				return nil
+			}
+			return r.askForHolder(r.readLocalView(), r.readNetworkView(number), key, broadcastMAC)
+		})
 	}
 	for number, flows := range r.learned {
-		network := r.readNetworkView(number)
-		for key, learned := range flows {
-			learned.age, learned.idleAge = learned.age+1, learned.idleAge+1
-			err = errors.Join(err, r.repeatIgnoredProbe(local, key, learned), r.refreshFlow(local, network, key, learned))
-		}
 		if len(flows) == 0 {
 			delete(r.learned, number)
+			continue
 		}
+		r.scheduleLearned(local.getNetworkAccount(number), jobID{kind: jobLearnedFlows, network: number}, func(key flow.LearnedKey, learned *learnedFlow) error {
+			local := r.readLocalView()
+			if !local.host.HasServices {
+				return nil
+			}
+			learned.age, learned.idleAge = learned.age+1, learned.idleAge+1
+			return errors.Join(r.repeatIgnoredProbe(local, key, learned), r.refreshFlow(local, r.readNetworkView(number), key, learned))
+		})
 	}
-	return err
 }
 
 // isRefreshDue repeats an unanswered question at first, also for an adopted flow. The userspace
@@ -276,13 +290,13 @@ func (r *Responder) refreshFlow(local *localView, network *networkView, key flow
 		}
 		return nil
 	case key.Slot != 0:
-		_, err = r.putLearned(key, network.listVRRPPeers(port.mac)...)
+		_, err = r.putLearned(key, network.getPeers(key, port.mac)...)
 		return err
 	case network.getFixedHolder(key.IP) == learned.macs[0]:
 		return nil
 	case network.getFixedHolder(key.IP) != 0:
 		// A port has taken the address, perhaps only by being bound.
-		return errors.Join(r.deleteLearned(key), r.announceToGuests(local, []Neighbor{{key.Network, key.IP, network.getFixedHolder(key.IP)}}))
+		return errors.Join(r.deleteLearned(key), r.announceToGuests(local, Neighbor{key.Network, key.IP, network.getFixedHolder(key.IP)}))
 	case local.host.HasVersion4Flows && learned.macs[0] == entry.GetFloatingMAC(key.IP) && len(network.listCandidateHosts(key.IP)) > 0:
 		// The floating IP is gone, and a pair can have its address again.
 	case network.isCandidate(key.IP, learned.macs[0]), local.isProvider(key.Network) && local.mayBeHolder(network, Neighbor{key.Network, key.IP, learned.macs[0]}):

@@ -125,7 +125,7 @@ func TestArrivedGuestOverridesTheDeliveriesOfItsSource(t *testing.T) {
 func TestUnansweredProbeForAnAdoptedHolderIsRepeated(t *testing.T) {
 	f := newFixture()
 	f.flows[virtualKey] = []entry.MAC{localMAC}
-	f.Responder = New(f, f.readRecords, []flow.Rule{virtualKey.NewRule(f.flows[virtualKey])})
+	f.Responder = New(f, f.readRecords, nil, []flow.Rule{virtualKey.NewRule(f.flows[virtualKey])})
 	for tick := range 3 {
 		f.frames = nil
 		f.runTicks(t, 1)

@@ -30,7 +30,7 @@ func TestWorkOfATickDoesNotGrowWithItsPackets(t *testing.T) {
 			visitCount++
 			visit(record)
 		})
-	}, nil)
+	}, nil, nil)
 	for index := range entry.IP(50) {
 		f.exchange(t, flow.RequestPortARP, encodeARPRequest(Neighbor{1, virtualIP + index, localMAC}, virtualIP+index))
 	}

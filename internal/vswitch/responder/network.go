@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
 )
 
 // networkView is an index of a network's partition.
@@ -16,12 +17,16 @@ type networkView struct {
 	// publicMACs has the floating IPs, from feature version 4, and the foreign ports' IPs, from version 5.
 	// From then on it has those of other hypervisors only if a local port has pairs.
 	publicMACs map[entry.IP]entry.MAC
+	// localAddresses is the network's part of the current localView.addresses.
+	localAddresses map[entry.IP]entry.LocalAddress
 	// locations has the tunnel IPs of the bound ports, and targets those of their migration targets.
 	locations, targets map[entry.MAC]entry.IP
 	// candidates is sorted by compareCandidates, and prefixes has its prefixes by MAC.
 	candidates []entry.AddressCandidate
 	prefixes   map[entry.MAC][]entry.Prefix
 	ipv6       ipv6Addresses
+	// peers has the results of getPeers.
+	peers map[peersKey][]entry.MAC
 }
 
 // compareCandidates puts a prefix directly before those that it contains.
@@ -30,21 +35,16 @@ func compareCandidates(a, b entry.AddressCandidate) int {
 }
 
 func (r *Responder) readNetworkView(network uint32) *networkView {
-	return readCached(r, entry.NewPartitionID(entry.PartitionNetwork, network), func() *networkView {
+	view := readCached(r, entry.NewPartitionID(entry.PartitionNetwork, network), func() *networkView {
 		n := &networkView{
 			assigned: map[entry.IP]entry.Neighbor{}, locations: map[entry.MAC]entry.IP{}, targets: map[entry.MAC]entry.IP{}, prefixes: map[entry.MAC][]entry.Prefix{},
-			publicMACs: map[entry.IP]entry.MAC{},
+			publicMACs: map[entry.IP]entry.MAC{}, peers: map[peersKey][]entry.MAC{},
 		}
 		// The index is built afterwards, because a read delays changes of the view.
 		var entries []entry.Entry
 		for _, kind := range []entry.PartitionKind{entry.PartitionNetwork, entry.PartitionPublicAddresses} {
 			r.readPartition(kind, network, func(record entry.Record) { entries = append(entries, record.Entry) })
 		}
-		r.readLocalAddresses(func(address entry.LocalAddress) {
-			if address.Network == network {
-				n.publicMACs[address.IP] = address.MAC
-			}
-		})
 		for _, current := range entries {
 			n.addEntry(current)
 		}
@@ -53,16 +53,20 @@ func (r *Responder) readNetworkView(network uint32) *networkView {
 		for _, candidate := range n.candidates {
 			n.prefixes[candidate.MAC] = append(n.prefixes[candidate.MAC], candidate.Prefix)
 		}
+		n.ipv6.sortCandidates()
 		return n
 	})
+	view.localAddresses = r.readLocalView().addresses[network]
+	return view
 }
 
-func (r *Responder) readLocalAddresses(visit func(entry.LocalAddress)) {
-	r.cache.reader(func(id entry.PartitionID) bool { return id.Kind() == entry.PartitionLocalPorts }, func(record entry.Record) {
-		if address, isLocal := record.Neighbor().AsLocalAddress(); isLocal && record.Kind() == entry.KindNeighbor {
-			visit(address)
-		}
-	})
+// getPublicMAC returns the MAC of a floating IP or of a foreign port's IP.
+func (n *networkView) getPublicMAC(ip entry.IP) (mac entry.MAC, found bool) {
+	if mac, found = n.publicMACs[ip]; found {
+		return mac, true
+	}
+	address, found := n.localAddresses[ip]
+	return address.MAC, found
 }
 
 func (n *networkView) addEntry(added entry.Entry) {
@@ -102,7 +106,7 @@ func (n *networkView) findRouter(ip entry.IP) (router entry.Neighbor) {
 
 // getFixedHolder returns the MAC of the router, the floating IP or the bound port that has ip, or 0. No announcement takes ip from those.
 func (n *networkView) getFixedHolder(ip entry.IP) entry.MAC {
-	if mac, isPublic := n.publicMACs[ip]; isPublic {
+	if mac, isPublic := n.getPublicMAC(ip); isPublic {
 		return mac
 	}
 	if neighbor := n.assigned[ip]; neighbor.Owner == 0 || n.locations[neighbor.MAC] != 0 {
@@ -164,6 +168,25 @@ func (n *networkView) listCandidateHosts(ip entry.IP) []entry.IP {
 // isReservedVirtualIP reports whether a pair overrides the unbound port that has ip.
 func (n *networkView) isReservedVirtualIP(ip entry.IP) bool {
 	return n.getMinPrefixLength(ip) == 32 && !n.scanContaining(ip, 32, 32, func(entry.MAC) bool { return false })
+}
+
+type peersKey struct {
+	mac    entry.MAC
+	isIPv6 bool
+}
+
+// getPeers returns the receivers of the VRRP advertisements that the port with mac sends in the family of key.
+func (n *networkView) getPeers(key flow.LearnedKey, mac entry.MAC) []entry.MAC {
+	peers, found := n.peers[peersKey{mac, key.IsIPv6()}]
+	switch {
+	case found:
+	case key.IsIPv6():
+		peers = n.listIPv6Peers(mac)
+	default:
+		peers = n.listVRRPPeers(mac)
+	}
+	n.peers[peersKey{mac, key.IsIPv6()}] = peers
+	return peers
 }
 
 // listVRRPPeers returns up to maxVRRPPeers other ports that may hold one of the addresses that the port with mac may hold.

@@ -114,16 +114,14 @@ func (r *Responder) reportOversized(packet *Packet, ethernet *layers.Ethernet, h
 		gatewayMAC := entry.GetFloatingMAC(gateway.IP)
 		return r.sendOutboundError(gateway.Network, gateway.Slot, uint64(gateway.Router), encodeError(gatewayMAC, gatewayMAC, gateway.IP))
 	}
-	for _, floating := range local.floatingIPs {
-		switch {
-		case entry.NewMAC(ethernet.SrcMAC) == flow.OutsideMAC && floating.PortNetwork == network && floating.PortIP == receiverIP:
-			replaceQuotedIP(quoted, ipDestinationOffset, floating.IP)
-			floatingMAC := entry.GetFloatingMAC(floating.IP)
-			return r.sendOutboundError(floating.Network, local.findSlot(network, receiverIP), packet.Fields[flow.RegisterRouter], encodeError(floatingMAC, floatingMAC, floating.IP))
-		case floating.Network == network && floating.IP == senderIP:
-			senderIP = floating.PortIP
-			replaceQuotedIP(quoted, ipSourceOffset, senderIP)
-		}
+	if floating, found := local.floatingByPortIP[flow.LearnedKey{Network: network, IP: receiverIP}]; found && entry.NewMAC(ethernet.SrcMAC) == flow.OutsideMAC {
+		replaceQuotedIP(quoted, ipDestinationOffset, floating.IP)
+		floatingMAC := entry.GetFloatingMAC(floating.IP)
+		return r.sendOutboundError(floating.Network, local.findSlot(network, receiverIP), packet.Fields[flow.RegisterRouter], encodeError(floatingMAC, floatingMAC, floating.IP))
+	}
+	if floating, found := local.floatingByIP[flow.LearnedKey{Network: network, IP: senderIP}]; found {
+		senderIP = floating.PortIP
+		replaceQuotedIP(quoted, ipSourceOffset, senderIP)
 	}
 	port := local.ports[packet.getSlot()]
 	if port == nil {
@@ -157,9 +155,9 @@ func replaceQuotedIP(quoted []byte, offset int, ip entry.IP) {
 
 // findSlot returns 0 if no local port has ip in network, as its own or as a virtual IP.
 func (l *localView) findSlot(network uint32, ip entry.IP) uint16 {
-	for slot, port := range l.ports {
-		if port.network == network && (slices.Contains(port.ips, ip) || slices.Contains(port.pairs, entry.Prefix{IP: ip, Length: 32})) {
-			return slot
+	for _, port := range l.networkPorts[network] {
+		if slices.Contains(port.ips, ip) || slices.Contains(port.pairs, entry.Prefix{IP: ip, Length: 32}) {
+			return port.slot
 		}
 	}
 	return 0

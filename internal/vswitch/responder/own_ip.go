@@ -1,7 +1,6 @@
 package responder
 
 import (
-	"errors"
 	"maps"
 	"slices"
 
@@ -49,14 +48,24 @@ func (r *Responder) askForOwnIP(local *localView, port *localPort, age int) erro
 }
 
 // probeOwnIPs sends one probe for each IP for which only other MACs than the port's have answered askForOwnIP.
-func (r *Responder) probeOwnIPs(local *localView) (err error) {
+func (r *Responder) probeOwnIPs(local *localView) {
+	unanswered := map[uint16][]flow.LearnedKey{}
 	for key, isAnswered := range r.isAnsweredByPortMAC {
-		if port := local.ports[key.Slot]; !isAnswered && port != nil && port.network == key.Network && local.mayRedirectOwnIP(port, key.IP) {
-			err = errors.Join(err, r.sendToPort(key.Slot, encodeProbe(key.IP)))
+		if !isAnswered && local.ports[key.Slot] != nil {
+			unanswered[key.Slot] = append(unanswered[key.Slot], key)
 		}
 	}
 	clear(r.isAnsweredByPortMAC)
-	return err
+	for slot, keys := range unanswered {
+		// With the IP in its ID, no job of a later tick replaces one that waits.
+		scheduleItems(r, local.ports[slot].getAccount(), jobID{kind: jobOwnIPs, slot: slot, ip: keys[0].IP}, keys, func(key flow.LearnedKey) error {
+			local := r.readLocalView()
+			if port := local.ports[slot]; port != nil && port.network == key.Network && local.mayRedirectOwnIP(port, key.IP) {
+				return r.sendToPort(slot, encodeProbe(key.IP))
+			}
+			return nil
+		})
+	}
 }
 
 func (r *Responder) expireOwnAnswers() {

@@ -26,7 +26,8 @@ func (r *Responder) learnFromProvider(packet *Packet) (err error) {
 	// It counts only while no holder is known, because the holder's agent may be down.
 	isSwitchReply := r.learned[key.Network][key] != nil && decodeLayer[*layers.ARP](packet.Frame).Operation == layers.ARPReply && network.isCandidate(sender.IP, sender.MAC)
 	// No write of this switch announces another hypervisor's public address to the guests.
-	isPublic := sender.MAC != 0 && network.publicMACs[sender.IP] == sender.MAC
+	publicMAC, _ := network.getPublicMAC(sender.IP)
+	isPublic := sender.MAC != 0 && publicMAC == sender.MAC
 	if network.getFixedHolder(sender.IP) != 0 && !isPublic || isSwitchReply || !local.mayBeHolder(network, sender) {
 		return nil
 	}
@@ -34,7 +35,7 @@ func (r *Responder) learnFromProvider(packet *Packet) (err error) {
 		_, err = r.learnHolder(sender)
 	}
 	if target == sender.IP {
-		err = errors.Join(err, r.announceToGuests(local, []Neighbor{sender}))
+		err = errors.Join(err, r.announceToGuests(local, sender))
 	}
 	return err
 }
@@ -47,20 +48,21 @@ func (l *localView) mayBeHolder(network *networkView, holder Neighbor) bool {
 }
 
 // forgetFormerSegments deletes the next hops of each network that has moved to another VLAN or physical network.
-func (r *Responder) forgetFormerSegments(local *localView) (err error) {
+func (r *Responder) forgetFormerSegments(local *localView) {
 	for number, segment := range local.providers {
 		former, isKnown := r.segments[number]
 		if !isKnown || former.PhysicalNetwork == segment.PhysicalNetwork && former.VLAN == segment.VLAN {
 			continue
 		}
 		maps.DeleteFunc(r.nextHopMACs, func(key flow.LearnedKey, _ entry.MAC) bool { return key.Network == number })
-		network := r.readNetworkView(number)
-		for key, learned := range r.learned[number] {
-			if key.Slot == 0 && !network.isCandidate(key.IP, learned.macs[0]) {
-				err = errors.Join(err, r.deleteLearned(key))
+		// What is learned from now on is of the new segment.
+		flows := maps.Clone(r.learned[number])
+		scheduleItems(r, accountID{network: number}, jobID{kind: jobFormerSegment, network: number}, listKeys(flows), func(key flow.LearnedKey) error {
+			if learned := flows[key]; learned == r.learned[number][key] && key.Slot == 0 && !r.readNetworkView(number).isCandidate(key.IP, learned.macs[0]) {
+				return r.deleteLearned(key)
 			}
-		}
+			return nil
+		})
 	}
 	r.segments = local.providers
-	return err
 }

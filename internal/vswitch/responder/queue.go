@@ -5,17 +5,29 @@ import "time"
 // maxQueuedPackets bounds a Queue. The source with the most packets loses one.
 const maxQueuedPackets = 1024
 
-// Queue orders packets so that the source whose packets have taken the least time is next. A source is a port or a
-// shared meter. One with costly or many requests therefore delays only itself. A Queue is not safe for concurrent use.
+// Queue orders packets so that the source whose packets have taken the least time is next. A source is a port, or one network
+// of a shared meter. One with costly or many requests therefore delays only itself. A Queue is not safe for concurrent use.
 type Queue struct {
-	packets     map[uint16][]Packet
+	packets     map[packetSource][]Packet
 	packetCount int
-	usedTimes   map[uint16]time.Duration
+	usedTimes   map[packetSource]time.Duration
+}
+
+type packetSource struct {
+	slot    uint16
+	network uint32
+}
+
+func (p *Packet) getSource() packetSource {
+	if p.hasSharedMeter() {
+		return packetSource{p.getSlot(), p.getNetwork()}
+	}
+	return packetSource{slot: p.getSlot()}
 }
 
 // NewQueue returns an empty Queue.
 func NewQueue() *Queue {
-	return &Queue{packets: map[uint16][]Packet{}, usedTimes: map[uint16]time.Duration{}}
+	return &Queue{packets: map[packetSource][]Packet{}, usedTimes: map[packetSource]time.Duration{}}
 }
 
 // IsEmpty reports whether no packet is waiting.
@@ -23,25 +35,25 @@ func (q *Queue) IsEmpty() bool { return q.packetCount == 0 }
 
 // Add appends packet to those of its source.
 func (q *Queue) Add(packet Packet) {
-	longest := packet.getSlot()
+	longest := packet.getSource()
 	q.packets[longest] = append(q.packets[longest], packet)
 	q.packetCount++
 	if q.packetCount <= maxQueuedPackets {
 		return
 	}
-	for slot, packets := range q.packets {
+	for source, packets := range q.packets {
 		if len(packets) > len(q.packets[longest]) {
-			longest = slot
+			longest = source
 		}
 	}
 	q.takePacket(longest) // The guest repeats its request.
 }
 
-func (q *Queue) takePacket(slot uint16) (packet Packet) {
-	packets := q.packets[slot]
-	packet, packets[0], q.packets[slot] = packets[0], Packet{}, packets[1:]
+func (q *Queue) takePacket(source packetSource) (packet Packet) {
+	packets := q.packets[source]
+	packet, packets[0], q.packets[source] = packets[0], Packet{}, packets[1:]
 	if len(packets) == 1 {
-		delete(q.packets, slot)
+		delete(q.packets, source)
 	}
 	q.packetCount--
 	return packet
@@ -49,10 +61,10 @@ func (q *Queue) takePacket(slot uint16) (packet Packet) {
 
 // HandleNext passes the next packet to handle, and charges the time to its source. The Queue must not be empty.
 func (q *Queue) HandleNext(handle func(Packet) error) error {
-	next, isFirst := uint16(0), true
-	for slot := range q.packets {
-		if isFirst || q.usedTimes[slot] < q.usedTimes[next] {
-			next, isFirst = slot, false
+	next, isFirst := packetSource{}, true
+	for source := range q.packets {
+		if isFirst || q.usedTimes[source] < q.usedTimes[next] {
+			next, isFirst = source, false
 		}
 	}
 	start := time.Now()
@@ -63,10 +75,10 @@ func (q *Queue) HandleNext(handle func(Packet) error) error {
 
 // Tick halves the times, so that a source recovers from a flood.
 func (q *Queue) Tick() {
-	for slot, usedTime := range q.usedTimes {
-		q.usedTimes[slot] = usedTime / 2
+	for source, usedTime := range q.usedTimes {
+		q.usedTimes[source] = usedTime / 2
 		if usedTime == 0 {
-			delete(q.usedTimes, slot)
+			delete(q.usedTimes, source)
 		}
 	}
 }

@@ -95,7 +95,7 @@ type Relocation struct {
 // NewRelocation returns a Relocation for the switch whose flows derive from the view of readView.
 func NewRelocation(target Switch, zones Zones, readView vswitch.ViewReader) *Relocation {
 	return &Relocation{
-		responder: New(target, readView, nil), zones: zones, local: &localView{}, departures: map[portIdentity]*departure{},
+		responder: New(target, readView, nil, nil), zones: zones, local: &localView{}, departures: map[portIdentity]*departure{},
 		arrivals: map[portIdentity]arrival{}, reports: map[portIdentity]locationReport{}, filledZones: map[uint16]bool{},
 	}
 }
@@ -107,7 +107,7 @@ func (r *Relocation) InheritPorts(earlier *Relocation) {
 
 // ReadPorts must follow each write of a local port's flows, and be called every TickInterval.
 func (r *Relocation) ReadPorts() {
-	r.responder.cache.reset()
+	r.responder.cache.startTick()
 	r.filter = connectionFilter{} // Its table is large, and rarely needed.
 	local := r.responder.readLocalView()
 	if !local.host.HasServices { // The switch then passes no message, as after the hypervisor's deletion.
@@ -118,7 +118,7 @@ func (r *Relocation) ReadPorts() {
 	}
 	residents, migrating, receivers := r.readResidents(local)
 	// The view can change between two reads, and a port that has just left would lose its owner and contacts.
-	if again := r.responder.buildLocalView(); !maps.EqualFunc(local.ports, again.ports, func(a, b *localPort) bool { return a.network == b.network && a.mac == b.mac }) {
+	if again := buildLocalView(r.responder.cache.reader); !maps.EqualFunc(local.ports, again.ports, func(a, b *localPort) bool { return a.network == b.network && a.mac == b.mac }) {
 		return
 	}
 	for identity, port := range r.residents {
@@ -165,9 +165,11 @@ func (r *Relocation) readResidents(local *localView) (residents map[portIdentity
 			routers[record.RouterInterface().Network] = record.Partition
 		}
 	})
-	r.responder.readLocalAddresses(func(address entry.LocalAddress) {
-		owners[portIdentity{Network: address.Network, MAC: address.MAC}] = address.Owner
-	})
+	for _, addresses := range local.addresses {
+		for _, address := range addresses {
+			owners[portIdentity{Network: address.Network, MAC: address.MAC}] = address.Owner
+		}
+	}
 	for _, port := range local.ports {
 		if port.ipv6Owner != 0 {
 			owners[portIdentity{Network: port.network, MAC: port.mac}] = port.ipv6Owner

@@ -54,13 +54,18 @@ type Neighbor struct {
 
 // Responder serves one switch. It is not safe for concurrent use.
 type Responder struct {
-	target Switch
-	cache  viewCache
+	target    Switch
+	cache     viewCache
+	scheduler scheduler
 	// learned mirrors the switch's learned flows, by network.
 	learned map[uint32]map[flow.LearnedKey]*learnedFlow
 	// queries has the addresses whose holder is being asked for.
-	queries    map[flow.LearnedKey]*query
-	placements map[placement]placementState
+	queries map[flow.LearnedKey]*query
+	// placements is indexed by address, which has no IP if it stands for a port's pairs. placementView has all of them.
+	placements    map[Neighbor]placement
+	placementView *localView
+	// changedNeighbors has, by network, the last change of each address that no job has taken.
+	changedNeighbors map[uint32]map[flow.LearnedKey]NeighborChange
 	// arrivalAges has, by network, the ticks since a port was last migrating to this hypervisor.
 	arrivalAges map[uint32]int
 	// hasArrived has the migrations whose guest has sent ARP here, so that the source's deliveries are outdated.
@@ -80,35 +85,44 @@ type Responder struct {
 }
 
 // New returns a Responder for the switch whose flows derive from the view of readView, and which has the flows learned.
-func New(target Switch, readView vswitch.ViewReader, learned []flow.Rule) *Responder {
+// It is the consumer of changes, which may be nil.
+func New(target Switch, readView vswitch.ViewReader, changes *vswitch.ViewChanges, learned []flow.Rule) *Responder {
 	r := &Responder{
-		target: target, cache: viewCache{reader: readView}, learned: map[uint32]map[flow.LearnedKey]*learnedFlow{},
-		queries: map[flow.LearnedKey]*query{}, arrivalAges: map[uint32]int{}, forgottenAges: map[flow.LearnedKey]int{},
-		placements: map[placement]placementState{},
+		cache:     viewCache{reader: readView, changes: changes, results: map[any]*cachedResult{}},
+		scheduler: scheduler{jobs: map[jobID]*job{}, accounts: map[accountID]*account{}},
+		learned:   map[uint32]map[flow.LearnedKey]*learnedFlow{},
+		queries:   map[flow.LearnedKey]*query{}, arrivalAges: map[uint32]int{}, forgottenAges: map[flow.LearnedKey]int{},
+		placements: map[Neighbor]placement{}, changedNeighbors: map[uint32]map[flow.LearnedKey]NeighborChange{},
 		hasArrived: map[entry.PortMigration]bool{}, ownAnswerTicks: map[flow.LearnedKey]int{}, isAnsweredByPortMAC: map[flow.LearnedKey]bool{},
 	}
-	r.cache.reset()
+	r.target = countingSwitch{target, &r.scheduler.operationCount}
 	r.adoptLearned(learned)
 	return r
 }
 
-// Tick must be called every TickInterval. It keeps the learned flows consistent with the view, and repeats announcements.
-func (r *Responder) Tick() error {
-	r.cache.reset()
+// Tick must be called every TickInterval. It schedules the jobs that keep the learned flows consistent with the view, and repeat announcements.
+func (r *Responder) Tick() (err error) {
+	r.cache.startTick()
+	r.scheduler.startTick()
 	local := r.readLocalView()
 	if !local.host.HasServices {
 		return nil // The agent has no view yet, which says nothing against the learned flows.
 	}
 	advanceGuestCacheAges(r.arrivalAges)
 	advanceGuestCacheAges(r.forgottenAges)
-	var err error
 	r.tickCount++
 	r.expireOwnAnswers()
 	r.trackNextHops(local)
 	if r.tickCount%repairInterval == 0 && r.mayNeedLearned(local) {
-		err = r.repairLearned()
+		err = r.repairLearned(local)
 	}
-	return errors.Join(err, r.forgetFormerSegments(local), r.refreshLearned(local), r.resolveDefaultNextHops(local), r.probeOwnIPs(local), r.probeUnknownHolders(local), r.announcePlacements(local, true), r.tickIPv6(local))
+	r.forgetFormerSegments(local)
+	r.refreshLearned(local)
+	err = errors.Join(err, r.resolveDefaultNextHops(local))
+	r.probeOwnIPs(local)
+	r.announcePlacements(local, true)
+	r.tickIPv6(local)
+	return err
 }
 
 // HandlePacket returns only errors of the switch. It ignores a malformed packet.

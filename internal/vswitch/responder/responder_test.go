@@ -2,6 +2,7 @@ package responder
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -81,8 +82,24 @@ func newFixture() *fixture {
 			f.records = append(f.records, entry.Record{Partition: entry.NewPartitionID(kind, 1), Entry: value.Encode()})
 		}
 	}
-	f.Responder = New(f, f.readRecords, nil)
+	f.Responder = New(f, f.readRecords, nil, nil)
 	return f
+}
+
+// runJobs runs turns until no job is ready.
+func (f *fixture) runJobs() (err error) {
+	for f.HasJob() {
+		err = errors.Join(err, f.RunTurn())
+	}
+	return err
+}
+
+// Tick and HandleWrite also run the jobs that they schedule.
+func (f *fixture) Tick() error { return errors.Join(f.Responder.Tick(), f.runJobs()) }
+
+func (f *fixture) HandleWrite(changes []NeighborChange) error {
+	f.Responder.HandleWrite(changes)
+	return f.runJobs()
 }
 
 // exchange returns the frames that the Responder sends for one of slot 1.
@@ -148,7 +165,7 @@ func TestLearnedHolderFollowsAnnouncementsAndTheView(t *testing.T) {
 	require.Contains(t, f.frames, encodeProbe(virtualIP), "an announcement may have been lost")
 
 	records := f.records
-	f.records, f.Responder = nil, New(f, f.readRecords, []flow.Rule{virtualKey.NewRule(f.flows[virtualKey])})
+	f.records, f.Responder = nil, New(f, f.readRecords, nil, []flow.Rule{virtualKey.NewRule(f.flows[virtualKey])})
 	require.NoError(t, f.Tick())
 	require.Contains(t, f.flows, virtualKey, "an agent without a view keeps the flow")
 	f.records = slices.DeleteFunc(records, func(record entry.Record) bool {
@@ -239,7 +256,7 @@ func TestDeliveryWithoutAHolderFlowIsConfirmed(t *testing.T) {
 	const pairMAC entry.MAC = 0x02aa00000001
 	f, key := newFixture(), flow.LearnedKey{Network: 1, IP: virtualIP, Slot: 1}
 	f.flows[key] = []entry.MAC{pairMAC}
-	f.Responder = New(f, f.readRecords, []flow.Rule{key.NewRule(f.flows[key])})
+	f.Responder = New(f, f.readRecords, nil, []flow.Rule{key.NewRule(f.flows[key])})
 	for range 2 * maxAge {
 		f.frames = nil
 		require.NoError(t, f.Tick())

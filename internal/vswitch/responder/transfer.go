@@ -57,19 +57,19 @@ type transferKey struct {
 // NewTransfer returns a Transfer for the switch whose flows derive from the view of readView.
 func NewTransfer(target Switch, datapath Datapath, readView vswitch.ViewReader) *Transfer {
 	return &Transfer{
-		responder: New(target, readView, nil), datapath: datapath, requests: map[TransferRequest]bool{},
+		responder: New(target, readView, nil, nil), datapath: datapath, requests: map[TransferRequest]bool{},
 		HasGuestLeft: func(uint16) bool { return false }, IsZonePrepared: func(uint16) bool { return true },
 	}
 }
 
 // HasMigrations reports whether any port of the view of readView arrives or leaves.
 func HasMigrations(readView vswitch.ViewReader) bool {
-	return len(New(nil, readView, nil).readLocalView().migrations) > 0
+	return len(New(nil, readView, nil, nil).readLocalView().migrations) > 0
 }
 
 // ListStationarySlots returns the slots of the ports that do not migrate, and HasMigrations for the same view.
 func ListStationarySlots(readView vswitch.ViewReader) (slots map[uint16]bool, hasMigrations bool) {
-	local := New(nil, readView, nil).readLocalView()
+	local := New(nil, readView, nil, nil).readLocalView()
 	return local.listStationarySlots(), len(local.migrations) > 0
 }
 
@@ -85,7 +85,7 @@ func (l *localView) listStationarySlots() map[uint16]bool {
 
 // RunPass sends the new connections. It repeats the others at doubling intervals, because the target may have been programmed later.
 func (t *Transfer) RunPass() error {
-	t.responder.cache.reset()
+	t.responder.cache.startTick()
 	t.sendDuration = 0
 	defer clear(t.requests)
 	local := t.responder.readLocalView()

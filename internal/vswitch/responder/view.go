@@ -4,14 +4,23 @@ import (
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/flow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
 // localView is the content of the view's entry.PartitionLocalPorts, and what that needs of entry.PartitionServices.
 type localView struct {
-	host        entry.Host
-	ports       map[uint16]*localPort
-	floatingIPs []entry.FloatingIP
-	migrations  []entry.PortMigration
+	host       entry.Host
+	ports      map[uint16]*localPort
+	migrations []entry.PortMigration
+	// networkPorts has the ports by network.
+	networkPorts map[uint32][]*localPort
+	// floatingIPs is indexed by their own network, and virtualFloatingIPs, those of virtual IPs, by the port's.
+	floatingIPs, virtualFloatingIPs map[uint32][]entry.FloatingIP
+	// floatingByIP and floatingByPortIP are indexed by the address on either side.
+	floatingByIP, floatingByPortIP map[flow.LearnedKey]entry.FloatingIP
+	// addresses is indexed by network and IP.
+	addresses map[uint32]map[entry.IP]entry.LocalAddress
 	// gateways is indexed by slot, and gatewayNetworks has their provider networks.
 	gateways        map[uint16]entry.LocalGateway
 	gatewayNetworks []uint32
@@ -30,6 +39,7 @@ type localPort struct {
 	slot    uint16
 	name    entry.NameHash
 	network uint32
+	tenant  uint32
 	// mac is the port's in the network, and interfaceMAC that of its guest. The latter is 0 without ips.
 	mac, interfaceMAC entry.MAC
 	// ips starts with the port's first IP.
@@ -48,20 +58,24 @@ type localPort struct {
 func (p *localPort) isMigrating() bool { return p.migration != entry.PortMigration{} }
 
 func (r *Responder) readLocalView() *localView {
-	return readCached(r, localViewKey{}, r.buildLocalView)
+	return readCached(r, localViewKey{}, func() *localView { return buildLocalView(r.readView) })
 }
 
 type localViewKey struct{}
 
-func (r *Responder) buildLocalView() *localView {
-	local := &localView{ports: map[uint16]*localPort{}, providers: map[uint32]entry.Provider{}, ipv6Gateways: map[uint16]entry.IPv6LocalGateway{}}
+func buildLocalView(readView vswitch.ViewReader) *localView {
+	local := &localView{
+		ports: map[uint16]*localPort{}, providers: map[uint32]entry.Provider{}, ipv6Gateways: map[uint16]entry.IPv6LocalGateway{},
+		networkPorts: map[uint32][]*localPort{}, floatingIPs: map[uint32][]entry.FloatingIP{}, virtualFloatingIPs: map[uint32][]entry.FloatingIP{},
+	}
+	var addresses []entry.LocalAddress
 	getPort := func(slot uint16) *localPort {
 		if local.ports[slot] == nil {
 			local.ports[slot] = &localPort{slot: slot}
 		}
 		return local.ports[slot]
 	}
-	r.readView(func(id entry.PartitionID) bool {
+	readView(func(id entry.PartitionID) bool {
 		return id.Kind() == entry.PartitionLocalPorts || id.Kind() == entry.PartitionServices
 	}, func(record entry.Record) {
 		switch record.Kind() {
@@ -73,7 +87,14 @@ func (r *Responder) buildLocalView() *localView {
 			local.migrations = append(local.migrations, record.PortMigration())
 			getPort(record.PortMigration().Slot).migration = record.PortMigration()
 		case entry.KindFloatingIP:
-			local.floatingIPs = append(local.floatingIPs, record.FloatingIP())
+			floating := record.FloatingIP()
+			local.floatingIPs[floating.Network] = append(local.floatingIPs[floating.Network], floating)
+		case entry.KindNeighbor:
+			if address, isLocal := record.Neighbor().AsLocalAddress(); isLocal {
+				addresses = append(addresses, address)
+			}
+		case entry.KindPortNetwork:
+			getPort(record.PortNetwork().Slot).tenant = record.PortNetwork().Tenant
 		case entry.KindPortMetadata:
 			getPort(record.PortMetadata().Slot).metadataIP = record.PortMetadata().ServiceIP
 		case entry.KindLocalGateway:
@@ -103,18 +124,46 @@ func (r *Responder) buildLocalView() *localView {
 			}
 		}
 	})
+	local.buildIndexes(addresses) // A read delays changes of the view, so this follows it.
 	return local
 }
 
-func (r *Responder) readPartition(kind entry.PartitionKind, number uint32, visit func(entry.Record)) {
-	selected := entry.NewPartitionID(kind, number)
-	r.readView(func(id entry.PartitionID) bool { return id == selected }, visit)
+func (l *localView) buildIndexes(addresses []entry.LocalAddress) {
+	for _, port := range l.ports {
+		l.networkPorts[port.network] = append(l.networkPorts[port.network], port)
+	}
+	l.floatingByIP, l.floatingByPortIP = map[flow.LearnedKey]entry.FloatingIP{}, map[flow.LearnedKey]entry.FloatingIP{}
+	for _, floatingIPs := range l.floatingIPs {
+		for _, floating := range floatingIPs {
+			l.floatingByIP[getKey(getFloatingNeighbor(floating))], l.floatingByPortIP[getPortKey(floating)] = floating, floating
+			if floating.IsVirtual {
+				l.virtualFloatingIPs[floating.PortNetwork] = append(l.virtualFloatingIPs[floating.PortNetwork], floating)
+			}
+		}
+	}
+	l.addresses = map[uint32]map[entry.IP]entry.LocalAddress{}
+	for _, address := range addresses {
+		if l.addresses[address.Network] == nil {
+			l.addresses[address.Network] = map[entry.IP]entry.LocalAddress{}
+		}
+		l.addresses[address.Network][address.IP] = address
+	}
+}
+
+type servicesKey struct{ network uint32 }
+
+// readServices returns the records of the entry.PartitionServices of network.
+func (r *Responder) readServices(network uint32) []entry.Record {
+	return readCached(r, servicesKey{network}, func() (records []entry.Record) {
+		r.readPartition(entry.PartitionServices, network, func(record entry.Record) { records = append(records, record) })
+		return records
+	})
 }
 
 // findPort returns nil if no local port has mac in network.
 func (l *localView) findPort(network uint32, mac entry.MAC) *localPort {
-	for _, port := range l.ports {
-		if port.network == network && port.mac == mac {
+	for _, port := range l.networkPorts[network] {
+		if port.mac == mac {
 			return port
 		}
 	}
@@ -142,18 +191,13 @@ func (l *localView) mayRedirectOwnIP(port *localPort, ip entry.IP) bool {
 
 // mayHoldAddress reports whether ip is an IP, or in an address pair, of a local port of network.
 func (l *localView) mayHoldAddress(network uint32, ip entry.IP) bool {
-	for _, port := range l.ports {
-		if port.network == network && port.mayHoldAddress(ip) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(l.networkPorts[network], func(port *localPort) bool { return port.mayHoldAddress(ip) })
 }
 
 // selectSlots returns the slots of the local ports of network for which isSelected holds.
 func (l *localView) selectSlots(network uint32, isSelected func(*localPort) bool) (slots []uint16) {
-	for _, port := range l.ports {
-		if port.network == network && isSelected(port) {
+	for _, port := range l.networkPorts[network] {
+		if isSelected(port) {
 			slots = append(slots, port.slot)
 		}
 	}

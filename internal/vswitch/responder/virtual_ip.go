@@ -50,9 +50,7 @@ func (r *Responder) learnFromPort(packet *Packet) error {
 	if local.mayRedirectOwnIP(port, sender.IP) {
 		return r.learnOwnIP(local, port, sender, target, decodeLayer[*layers.ARP](packet.Frame).Operation == layers.ARPReply)
 	}
-	isFloating := slices.ContainsFunc(local.floatingIPs, func(floating entry.FloatingIP) bool {
-		return floating.Network == port.network && floating.IP == sender.IP
-	})
+	_, isFloating := local.floatingByIP[getKey(sender)]
 	if isFloating || !r.readNetworkView(port.network).isCandidate(sender.IP, port.mac) {
 		return nil
 	}
@@ -71,7 +69,7 @@ func (r *Responder) learnFromPort(packet *Packet) error {
 	}
 	r.recordClaim(getKey(holder))
 	// The former holder's switch answers a physical network's requests until its agent knows better.
-	err = errors.Join(err, learnErr, r.sendToHosts(local, port.network, r.listDomainHosts(port.network), announcement), r.announceToGuests(local, []Neighbor{holder}))
+	err = errors.Join(err, learnErr, r.sendToHosts(local, port.network, r.listDomainHosts(port.network), announcement), r.announceToGuests(local, holder))
 	if local.isProvider(port.network) {
 		return errors.Join(err, r.sendToProvider(port.network, announcement))
 	}
@@ -86,7 +84,8 @@ func (r *Responder) learnFromTunnel(packet *Packet) error {
 	local, network, host := r.readLocalView(), r.readNetworkView(sender.Network), entry.IP(packet.Fields[flow.FieldTunnelSource])
 	switch {
 	case sender.IP == 0 && target == 0:
-		return r.confirmHolders(local, sender.Network, host)
+		r.confirmHolders(local, sender.Network, host)
+		return nil
 	case sender.IP == 0:
 		return r.answerProbe(local, network, flow.LearnedKey{Network: sender.Network, IP: target}, host)
 	case target == 0:
@@ -102,52 +101,40 @@ func (r *Responder) learnFromTunnel(packet *Packet) error {
 	if !isChanged || err != nil {
 		return err
 	}
-	return r.announceToGuests(local, []Neighbor{sender})
+	return r.announceToGuests(local, sender)
 }
 
 // confirmHolders probes the hypervisor with the tunnel IP host for each learned address of a network that its guests may hold.
-func (r *Responder) confirmHolders(local *localView, number uint32, host entry.IP) (err error) {
-	network := r.readNetworkView(number)
-	var guests []entry.MAC
-	for _, mac := range network.listPortsWithPairs() {
-		if network.locations[mac] == host || network.targets[mac] == host {
-			guests = append(guests, mac)
-		}
+func (r *Responder) confirmHolders(local *localView, number uint32, host entry.IP) {
+	if len(r.learned[number]) == 0 {
+		return
 	}
-	for key := range r.learned[number] {
-		switch {
-		case key.Slot != 0 || !slices.ContainsFunc(guests, func(mac entry.MAC) bool { return network.mayHold(key, mac) }):
+	r.scheduleLearned(local.getNetworkAccount(number), jobID{kind: jobConfirmation, network: number, ip: host}, func(key flow.LearnedKey, learned *learnedFlow) error {
+		local, network := r.readLocalView(), r.readNetworkView(number)
+		switch port := local.ports[key.Slot]; {
+		case port != nil && network.targets[port.migration.MAC] == host:
+			return r.sendDelivery(key, learned)
+		case key.Slot != 0 || !slices.Contains(network.listHostsThatMayHold(key), host):
+			return nil
 		case host == local.host.TunnelIP:
-			err = errors.Join(err, r.probeLocalCandidates(local, network, key))
-		default:
-			err = errors.Join(err, r.sendToHosts(local, number, []entry.IP{host}, encodeAgentProbe(key)))
+			return r.probeLocalCandidates(local, network, key)
 		}
-	}
-	for _, migration := range local.migrations {
-		if migration.Network == number && !migration.IsArriving && network.targets[migration.MAC] == host {
-			err = errors.Join(err, r.sendDeliveries(local, migration))
-		}
-	}
-	return err
+		return r.sendToHosts(local, number, []entry.IP{host}, encodeAgentProbe(key))
+	})
 }
 
-// sendDeliveries gives the target of a leaving port the MACs that its guest has announced.
-func (r *Responder) sendDeliveries(local *localView, migration entry.PortMigration) (err error) {
-	var target entry.IP
-	for key, learned := range r.learned[migration.Network] {
-		if key.Slot != migration.Slot || !key.IsDelivery() || key.IsARP {
-			continue
-		}
-		if target == 0 {
-			target = r.readNetworkView(migration.Network).targets[migration.MAC]
-		}
-		if target == 0 {
-			break // The migration has just ended.
-		}
-		frame := replaceSourceMAC(encodeARPRequest(Neighbor{IP: key.IP, MAC: learned.macs[0]}, 0), migration.MAC)
-		err = errors.Join(err, r.sendToHosts(local, migration.Network, []entry.IP{target}, frame))
+// sendDelivery gives the target of a leaving port the MAC that its guest has announced, if key is that of such a port's delivery.
+func (r *Responder) sendDelivery(key flow.LearnedKey, learned *learnedFlow) error {
+	local := r.readLocalView()
+	port := local.ports[key.Slot]
+	if port == nil || port.migration.Network != key.Network || port.migration.IsArriving || !key.IsDelivery() || key.IsARP {
+		return nil
 	}
-	return err
+	target := r.readNetworkView(key.Network).targets[port.migration.MAC]
+	if target == 0 {
+		return nil // The migration has just ended.
+	}
+	return r.sendToHosts(local, key.Network, []entry.IP{target}, replaceSourceMAC(encodeARPRequest(Neighbor{IP: key.IP, MAC: learned.macs[0]}, 0), port.migration.MAC))
 }
 
 // answerProbe asks the guests only if no local one has recently confirmed the address, so that their load does not grow with the askers.
