@@ -15,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/entry"
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
+	"github.com/nalora-cloud/holdfast/internal/vswitch/responder"
 )
 
 // learnedCheckFactor is the time between two checks of the learned flows, as a multiple of the last one's duration.
@@ -26,6 +27,8 @@ type learnedTable struct {
 	*learnedWriter
 	rules     map[openflow.FlowID]flow.Rule
 	nextCheck time.Time
+	// uncheckedShards has the rest of the current check, which takes one shard in each tick.
+	uncheckedShards []responder.Shard
 	// monitor is the link whose flow monitor has run since before the last check.
 	monitor *link
 	// isIncomplete means that the switch differs from rules, and that the agent could not write yet.
@@ -33,6 +36,9 @@ type learnedTable struct {
 	// path keeps rules for a restart of both the agent and ovs-vswitchd.
 	path                     string
 	isUnsaved, hasReadSwitch bool
+	// saveResult is nil unless a save has begun whose result is not in saveError yet.
+	saveResult chan error
+	saveError  error
 }
 
 // savedFlow is one element of the file at learnedTable.path.
@@ -62,18 +68,32 @@ func loadLearnedTable(config Config) (*learnedTable, error) {
 	return t, nil
 }
 
+// saveRules begins to write the file in the background, unless it is current or being written. It returns the error of the last complete save.
 func (t *learnedTable) saveRules() error {
-	if !t.isUnsaved {
-		return nil
+	if len(t.saveResult) > 0 {
+		_ = t.waitForSave() // It sets saveError.
 	}
-	var saved []savedFlow
-	for _, rule := range t.rules {
-		key, macs := flow.ParseLearned(rule)
-		saved = append(saved, savedFlow{key, macs})
+	if t.isUnsaved && t.saveResult == nil {
+		t.isUnsaved, t.saveResult = false, make(chan error, 1)
+		go func(rules []flow.Rule, result chan<- error) {
+			var saved []savedFlow
+			for _, rule := range rules {
+				key, macs := flow.ParseLearned(rule)
+				saved = append(saved, savedFlow{key, macs})
+			}
+			result <- writeRuntimeFile(t.path, saved)
+		}(t.listRules(), t.saveResult)
 	}
-	err := writeRuntimeFile(t.path, saved)
-	t.isUnsaved = err != nil
-	return err
+	return t.saveError
+}
+
+// waitForSave returns the error of the last save that has begun.
+func (t *learnedTable) waitForSave() error {
+	if t.saveResult != nil {
+		t.saveError, t.saveResult = <-t.saveResult, nil
+		t.isUnsaved = t.isUnsaved || t.saveError != nil
+	}
+	return t.saveError
 }
 
 // PutLearned implements responder.Switch.
@@ -101,21 +121,36 @@ func (t *learnedTable) repairFlowsIfDue(monitor *link, mayWrite bool) (isChanged
 	if monitor == nil || time.Now().Before(t.nextCheck) {
 		return false, nil
 	}
-	if isDue := monitor.TakeLearnedChange() || monitor != t.monitor || t.isIncomplete && mayWrite; !isDue {
-		return false, nil
+	if len(t.uncheckedShards) == 0 {
+		if isDue := monitor.TakeLearnedChange() || monitor != t.monitor || t.isIncomplete && mayWrite; !isDue {
+			return false, nil
+		}
+		flowCounts := map[uint32]int{}
+		if t.hasReadSwitch { // The first check needs the whole table.
+			for _, rule := range t.rules {
+				flowCounts[getLearnedNetwork(rule)]++
+			}
+		}
+		t.monitor, t.isIncomplete, t.uncheckedShards = monitor, false, responder.ListShards(flowCounts)
 	}
-	t.monitor = monitor
-	return t.repairFlows(mayWrite)
+	shard := t.uncheckedShards[0]
+	t.uncheckedShards = t.uncheckedShards[1:]
+	return t.repairFlows(shard, mayWrite)
 }
 
-// repairFlows writes the remembered flows that the switch lacks and deletes invalid ones, if mayWrite. It remembers
+func getLearnedNetwork(rule flow.Rule) uint32 {
+	key, _ := flow.ParseLearned(rule)
+	return key.Network
+}
+
+// repairFlows writes the remembered flows of shard that the switch lacks and deletes invalid ones, if mayWrite. It remembers
 // the switch's other flows, and reports whether a Responder must therefore start again from listRules.
-func (t *learnedTable) repairFlows(mayWrite bool) (isChanged bool, err error) {
+func (t *learnedTable) repairFlows(shard responder.Shard, mayWrite bool) (isChanged bool, err error) {
 	if err := t.writeHeld(); err != nil {
 		return false, err
 	}
 	start := time.Now()
-	installed, hasInvalid, err := t.ListValidLearned()
+	installed, hasInvalid, err := t.ListValidLearned(shard.ListMatches()...)
 	if err != nil {
 		return false, err
 	}
@@ -125,7 +160,12 @@ func (t *learnedTable) repairFlows(mayWrite bool) (isChanged bool, err error) {
 		clear(t.rules)
 	}
 	t.hasReadSwitch = true
-	missing := maps.Clone(t.rules)
+	missing := map[openflow.FlowID]flow.Rule{}
+	for id, rule := range t.rules {
+		if shard.HasNetwork(getLearnedNetwork(rule)) {
+			missing[id] = rule
+		}
+	}
 	for _, rule := range installed {
 		encoded := openflow.EncodeRule(rule)
 		id := encoded.ComputeID()
@@ -135,7 +175,7 @@ func (t *learnedTable) repairFlows(mayWrite bool) (isChanged bool, err error) {
 			delete(missing, id)
 		}
 	}
-	t.isIncomplete = (len(missing) > 0 || hasInvalid) && !mayWrite
+	t.isIncomplete = t.isIncomplete || (len(missing) > 0 || hasInvalid) && !mayWrite
 	if hasInvalid && mayWrite {
 		t.isUnsaved = t.isUnsaved || isChanged
 		return isChanged, t.ReplaceLearned(t.listRules())

@@ -98,9 +98,9 @@ func (w *learnedWriter) SendPacket(inPort uint32, actions []flow.Action, frame [
 }
 
 // ListLearnedWithUse implements responder.Switch.
-func (w *learnedWriter) ListLearnedWithUse() ([]flow.Rule, map[flow.LearnedKey]uint64, error) {
+func (w *learnedWriter) ListLearnedWithUse(filter ...flow.Match) ([]flow.Rule, map[flow.LearnedKey]uint64, error) {
 	if err := w.writeHeld(); err != nil {
 		return nil, nil, err
 	}
-	return w.Connection.ListLearnedWithUse()
+	return w.Connection.ListLearnedWithUse(filter...)
 }

@@ -45,6 +45,7 @@ func (s *Switch) respondContinuously(ctx context.Context) {
 	if err != nil {
 		s.logger.Warn("discarding the saved learned flows", "error", err)
 	}
+	defer func() { s.reportAuxiliaryTask(taskLearnedFile, learned.waitForSave()) }()
 	for wait.Sleep(ctx, reconnectInterval) == nil {
 		// followSwitch reports why there is no connection.
 		if s.liveLink.Load() != nil && s.viewReader.Load() != nil {
@@ -87,7 +88,7 @@ func (s *Switch) respondToPackets(ctx context.Context, learned *learnedTable) {
 	defer context.AfterFunc(ctx, connection.Close)()
 	learned.learnedWriter, learned.monitor = newLearnedWriter(s, connection), s.liveLink.Load()
 	learned.forgetHolders()
-	if _, err := learned.repairFlows(s.isOwned.Load()); err != nil {
+	if _, err := learned.repairFlows(responder.Shard{}, s.isOwned.Load()); err != nil {
 		learned.monitor = nil // The first tick repeats it, unless the connection has ended.
 	}
 	handler, ticks := responder.New(learned, s.readView, s.viewChanges, learned.listRules()), time.Tick(responder.TickInterval)

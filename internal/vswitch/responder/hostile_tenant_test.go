@@ -47,6 +47,13 @@ func (c *countingFixture) DeleteLearned(rule flow.Rule) error {
 	return c.fixture.DeleteLearned(rule)
 }
 
+func (c *countingFixture) ListLearnedWithUse(filter ...flow.Match) ([]flow.Rule, map[flow.LearnedKey]uint64, error) {
+	rules, packetCounts, err := c.fixture.ListLearnedWithUse(filter...)
+	c.counts.requestCount++
+	c.counts.listedCount += len(rules)
+	return rules, packetCounts, err
+}
+
 func (c *countingFixture) readPartitions(isSelected func(entry.PartitionID) bool, visit func(entry.Record)) {
 	for id, entries := range c.partitions {
 		if isSelected(id) {
@@ -102,7 +109,7 @@ func (c *countingFixture) runTurns(t *testing.T, expectedFrames ...[]byte) (tota
 		}
 		if c.HasJob() {
 			counts := c.countWork(t, c.RunTurn)
-			if counts.requestCount > maxTurnRequestCount || counts.listedCount > 2*maxLearnedPerNetwork {
+			if counts.requestCount > maxTurnRequestCount || counts.listedCount > maxLearnedPerNetwork {
 				t.Fatalf("work of one turn: %+v", counts)
 			}
 			total.requestCount, total.recordCount = total.requestCount+counts.requestCount, total.recordCount+counts.recordCount
@@ -147,7 +154,7 @@ func TestHostileTenantDelaysNoOther(t *testing.T) {
 				}
 				total := c.runTurns(t, expectedFrames...)
 				// The provider network has an account beside the tenant's.
-				require.Less(t, total.requestCount, 2*maxPeriodicOperationCount+16, "requests of tick %d", tick)
+				require.Less(t, total.requestCount, 2*maxPeriodicOperationCount+32, "requests of tick %d", tick)
 				answer := c.countWork(t, func() error { return c.HandlePacket(discover) })
 				require.Equal(t, 1, answer.requestCount)
 				if tick > 0 {
@@ -214,6 +221,24 @@ func TestDelayedJobAnnouncesNoAddressThatHasLeft(t *testing.T) {
 	require.True(t, f.HasJob())
 	require.NoError(t, f.runJobs())
 	require.Empty(t, f.frames)
+}
+
+func TestShardsHaveEachNetworkOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	require.Equal(t, []Shard{{}}, ListShards(map[uint32]int{1: maxShardFlowCount - 1, 2: 1}))
+	for range 100 {
+		flowCounts, shift := map[uint32]int{}, random.IntN(24) // A tenant can choose numbers with equal low bits.
+		for range random.IntN(64) {
+			flowCounts[random.Uint32N(256)<<shift] = 1 + random.IntN(maxLearnedPerNetwork)
+		}
+		shards, shardCounts := ListShards(flowCounts), map[Shard]int{}
+		for _, network := range append(listKeys(flowCounts), random.Uint32()|1<<31) {
+			found := slices.DeleteFunc(slices.Clone(shards), func(shard Shard) bool { return !shard.HasNetwork(network) })
+			require.Len(t, found, 1)
+			shardCounts[found[0]] += flowCounts[network]
+			require.LessOrEqual(t, shardCounts[found[0]], maxShardFlowCount)
+		}
+	}
 }
 
 func TestIPv6IndexAgreesWithAComparisonOfAllPairs(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 const (
 	// maxTurnStepCount bounds a turn whose steps send nothing. Any other ends with its first operation on the switch.
 	maxTurnStepCount = 32
-	// maxPeriodicOperationCount is the number of frames and flows after which an account's periodic jobs wait for the next tick.
+	// maxPeriodicOperationCount is the number of operations after which an account's periodic jobs wait for the next tick.
 	maxPeriodicOperationCount = 1024
 )
 
@@ -77,7 +77,7 @@ type scheduler struct {
 	accounts map[accountID]*account
 	// ready has the accounts with jobs, in the order of their turns.
 	ready []*account
-	// operationCount is the number of frames, one for each output, and flows that the Responder has passed to the switch.
+	// operationCount is the number of listings, written flows and frames, one for each output, that the switch has been asked for.
 	operationCount int
 }
 
@@ -195,6 +195,11 @@ type countingSwitch struct {
 func (c countingSwitch) SendPacket(inPort uint32, actions []flow.Action, frame []byte) error {
 	*c.operationCount += max(1, len(actions)/2) // Each of several outputs has two actions.
 	return c.Switch.SendPacket(inPort, actions, frame)
+}
+
+func (c countingSwitch) ListLearnedWithUse(filter ...flow.Match) ([]flow.Rule, map[flow.LearnedKey]uint64, error) {
+	*c.operationCount++
+	return c.Switch.ListLearnedWithUse(filter...)
 }
 
 func (c countingSwitch) PutLearned(rule flow.Rule) error {

@@ -35,8 +35,6 @@ const (
 type learnedFlow struct {
 	macs []entry.MAC
 	age  int
-	// putTick is the tickCount at which the flow was written.
-	putTick int
 	// questionCount is the number of requests to the holder since its last answer.
 	questionCount int
 	// packetCount is the switch's counter, which has not changed for idleAge ticks.
@@ -78,7 +76,7 @@ func (r *Responder) putLearned(key flow.LearnedKey, macs ...entry.MAC) (isChange
 	}
 	err = errors.Join(err, r.target.PutLearned(key.NewRule(macs)))
 	if err == nil {
-		flows[key] = &learnedFlow{macs: macs, putTick: r.tickCount}
+		flows[key] = &learnedFlow{macs: macs}
 	}
 	return true, err
 }
@@ -116,29 +114,42 @@ func (r *Responder) mayNeedLearned(local *localView) bool {
 	})
 }
 
+// scheduleRepair has an account of its own, because a shard can have the networks of several tenants.
+func (r *Responder) scheduleRepair() {
+	scheduleJob(r, accountID{}, jobID{kind: jobRepair}, func() []Shard {
+		flowCounts := make(map[uint32]int, len(r.learned))
+		for network, flows := range r.learned {
+			flowCounts[network] = len(flows)
+		}
+		return ListShards(flowCounts)
+	}, r.repairLearned)
+}
+
 // repairLearned undoes what another program has changed, and adopts the flows that it has restored. The flow monitor omits both.
-func (r *Responder) repairLearned(local *localView) error {
-	rules, packetCounts, err := r.target.ListLearnedWithUse()
+func (r *Responder) repairLearned(shard Shard) error {
+	rules, packetCounts, err := r.target.ListLearnedWithUse(shard.ListMatches()...)
 	if err != nil {
 		return err
 	}
 	r.adoptLearned(rules)
 	r.recordUse(packetCounts)
-	installed, listTick := make(map[flow.LearnedKey][]flow.Action, len(rules)), r.tickCount
+	installed := make(map[flow.LearnedKey][]flow.Action, len(rules))
 	for _, rule := range rules {
 		key, _ := flow.ParseLearned(rule)
 		installed[key] = rule.Actions
 	}
-	for number := range r.learned {
-		r.scheduleLearned(local.getNetworkAccount(number), jobID{kind: jobRepair, network: number}, func(key flow.LearnedKey, learned *learnedFlow) error {
+	for network, flows := range r.learned {
+		if !shard.HasNetwork(network) {
+			continue
+		}
+		for key, learned := range flows {
 			expected := key.NewRule(learned.macs)
-			if actions, found := installed[key]; learned.putTick < listTick && (!found || !slices.Equal(actions, expected.Actions)) {
-				return r.target.PutLearned(expected)
+			if actions, found := installed[key]; !found || !slices.Equal(actions, expected.Actions) {
+				err = errors.Join(err, r.target.PutLearned(expected))
 			}
-			return nil
-		})
+		}
 	}
-	return nil
+	return err
 }
 
 // learnHolder writes the flow of holder, and resumes the packets that have waited for it.

@@ -3,7 +3,6 @@
 package responder
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -27,8 +26,8 @@ type Switch interface {
 	// PutLearned and DeleteLearned write the flow of a flow.LearnedKey.
 	PutLearned(rule flow.Rule) error
 	DeleteLearned(rule flow.Rule) error
-	// ListLearnedWithUse returns those flows, without any that a flow.Rule cannot express, and the packets that each has matched.
-	ListLearnedWithUse() (rules []flow.Rule, packetCounts map[flow.LearnedKey]uint64, err error)
+	// ListLearnedWithUse returns those flows that have the matches of filter, without any that a flow.Rule cannot express, and the packets that each has matched.
+	ListLearnedWithUse(filter ...flow.Match) (rules []flow.Rule, packetCounts map[flow.LearnedKey]uint64, err error)
 }
 
 // Packet is a frame that a flow has sent to flow.PortAgent, with its input port and pipeline fields.
@@ -101,7 +100,7 @@ func New(target Switch, readView vswitch.ViewReader, changes *vswitch.ViewChange
 }
 
 // Tick must be called every TickInterval. It schedules the jobs that keep the learned flows consistent with the view, and repeat announcements.
-func (r *Responder) Tick() (err error) {
+func (r *Responder) Tick() error {
 	r.cache.startTick()
 	r.scheduler.startTick()
 	local := r.readLocalView()
@@ -114,15 +113,14 @@ func (r *Responder) Tick() (err error) {
 	r.expireOwnAnswers()
 	r.trackNextHops(local)
 	if r.tickCount%repairInterval == 0 && r.mayNeedLearned(local) {
-		err = r.repairLearned(local)
+		r.scheduleRepair()
 	}
 	r.forgetFormerSegments(local)
 	r.refreshLearned(local)
-	err = errors.Join(err, r.resolveDefaultNextHops(local))
 	r.probeOwnIPs(local)
 	r.announcePlacements(local, true)
 	r.tickIPv6(local)
-	return err
+	return r.resolveDefaultNextHops(local)
 }
 
 // HandlePacket returns only errors of the switch. It ignores a malformed packet.

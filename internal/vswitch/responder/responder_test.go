@@ -49,9 +49,11 @@ func (f *fixture) DeleteLearned(rule flow.Rule) error {
 	return nil
 }
 
-func (f *fixture) ListLearnedWithUse() (rules []flow.Rule, packetCounts map[flow.LearnedKey]uint64, err error) {
+func (f *fixture) ListLearnedWithUse(filter ...flow.Match) (rules []flow.Rule, packetCounts map[flow.LearnedKey]uint64, err error) {
 	for key, macs := range f.flows {
-		rules = append(rules, key.NewRule(macs))
+		if len(filter) == 0 || uint64(key.Network)&filter[0].Mask.Low == filter[0].Value.Low {
+			rules = append(rules, key.NewRule(macs))
+		}
 	}
 	return rules, f.packetCounts, nil
 }

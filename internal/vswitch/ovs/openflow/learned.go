@@ -53,9 +53,14 @@ func (c *Connection) ReplaceLearned(rules []flow.Rule) error {
 	return c.writeBundle([]Flow{{Table: uint8(flow.TableLearned), Cookie: learnedCookie, SelectsByCookie: true}}, puts)
 }
 
+// newLearnedQuery selects the learned flows that have at least the matches of filter.
+func newLearnedQuery(filter []flow.Match) []byte {
+	return newFilteredQuery(multipartFlow, Flow{Table: allTables, Cookie: learnedCookie, Match: EncodeRule(flow.Rule{Matches: filter}).Match}, math.MaxUint64)
+}
+
 // ListValidLearned is ListLearned without the flows that no flow.LearnedKey produces. It reports whether there are any.
-func (c *Connection) ListValidLearned() (rules []flow.Rule, hasInvalid bool, err error) {
-	flows, err := c.DumpFlows(learnedCookie, math.MaxUint64)
+func (c *Connection) ListValidLearned(filter ...flow.Match) (rules []flow.Rule, hasInvalid bool, err error) {
+	flows, err := c.dumpFlows(newLearnedQuery(filter))
 	for _, current := range flows {
 		if current, _, _ = current.RemoveMarker(); !current.IsLearned() {
 			continue
@@ -79,8 +84,8 @@ func (c *Connection) ListLearned() ([]flow.Rule, error) {
 }
 
 // ListLearnedWithUse is ListLearned, with the number of packets that each rule has matched.
-func (c *Connection) ListLearnedWithUse() (rules []flow.Rule, packetCounts map[flow.LearnedKey]uint64, err error) {
-	replies, err := c.call(typeMultipartRequest, newFlowQuery(multipartFlow, learnedCookie, math.MaxUint64))
+func (c *Connection) ListLearnedWithUse(filter ...flow.Match) (rules []flow.Rule, packetCounts map[flow.LearnedKey]uint64, err error) {
+	replies, err := c.call(typeMultipartRequest, newLearnedQuery(filter))
 	if err != nil {
 		return nil, nil, err
 	}
