@@ -17,10 +17,13 @@ const (
 	maxReportedProblems = 16
 	maxReportedPeers    = 64
 	maxProblemLength    = 300
+	maxAlarmLength      = 4096
+	// The ports of further unmapped networks are reported as unusable.
+	maxReportedNetworks = 8192
 )
 
 func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.Requirements) {
-	tenants, isUnfiltered := map[uint16]uint32{}, map[uint16]bool{}
+	attachments, isUnfiltered := map[uint16]entry.PortNetwork{}, map[uint16]bool{}
 	hasMetadata := map[uint16]bool{}
 	var metadataSources, identityParts []entry.Entry
 	// Only a view of feature version 1 lacks the registered peers, and so needs those of its ports.
@@ -46,7 +49,7 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 			zone := record.GatewayZone()
 			requirements.Gateways = append(requirements.Gateways, vswitch.LocalPort{Slot: zone.Slot, Tenant: zone.Tenant, Generation: zone.Generation})
 		case entry.KindPortNetwork:
-			tenants[record.PortNetwork().Slot] = record.PortNetwork().Tenant
+			attachments[record.PortNetwork().Slot] = record.PortNetwork()
 		case entry.KindPortSecurity:
 			isUnfiltered[record.PortSecurity().Slot] = record.PortSecurity().IsDisabled
 		case entry.KindPortMetadata:
@@ -66,8 +69,8 @@ func collectRequirements(records iter.Seq[entry.Record]) (requirements vswitch.R
 	}
 	slices.SortFunc(requirements.Peers, func(a, b entry.Prefix) int { return cmp.Compare(a.IP, b.IP) })
 	for index, port := range requirements.Ports {
-		requirements.Ports[index].Tenant, requirements.Ports[index].IsUnfiltered = tenants[port.Slot], isUnfiltered[port.Slot]
-		requirements.Ports[index].HasMetadata = hasMetadata[port.Slot]
+		requirements.Ports[index].Tenant, requirements.Ports[index].IsUnfiltered = attachments[port.Slot].Tenant, isUnfiltered[port.Slot]
+		requirements.Ports[index].Network, requirements.Ports[index].HasMetadata = attachments[port.Slot].Network, hasMetadata[port.Slot]
 	}
 	requirements.MetadataClients = vswitch.NewMetadataClients(metadataSources, identityParts)
 	for _, ports := range [...][]vswitch.LocalPort{requirements.Ports, requirements.Gateways} {
@@ -128,20 +131,29 @@ func convertHealth(health *vswitch.Health) *protocol.Health {
 	if health == nil || len(health.Problems)+len(health.UnusableSlots)+len(health.UnsettledGateways) == 0 {
 		return nil
 	}
+	networks, unusableSlots := health.UnmappedNetworks[:min(len(health.UnmappedNetworks), maxReportedNetworks)], slices.Clip(health.UnusableSlots)
+	for _, port := range health.UnmappedPorts {
+		if port.Network > networks[len(networks)-1] {
+			unusableSlots = append(unusableSlots, port.Slot)
+		}
+	}
 	converted := &protocol.Health{
-		UnusableSlots: encodeSlots(health.UnusableSlots), LimitedSlots: encodeSlots(health.LimitedSlots), UnsettledGateways: encodeSlots(health.UnsettledGateways),
-		UnreachablePeerCount: uint32(len(health.UnreachablePeers)), UnmappedNetworks: health.UnmappedNetworks,
+		UnusableSlots: encodeSlots(unusableSlots), LimitedSlots: encodeSlots(health.LimitedSlots), UnsettledGateways: encodeSlots(health.UnsettledGateways),
+		UnreachablePeerCount: uint32(len(health.UnreachablePeers)), UnmappedNetworks: networks,
 	}
 	for _, peer := range health.UnreachablePeers[:min(len(health.UnreachablePeers), maxReportedPeers)] {
 		converted.UnreachablePeers = append(converted.UnreachablePeers, uint32(peer))
 	}
 	for _, problem := range health.Problems[:min(len(health.Problems), maxReportedProblems)] {
 		converted.Problems = append(converted.Problems, &protocol.Problem{
-			Scope: protocol.Problem_Scope(problem.Scope), Port: problem.Port,
-			Message: strings.ToValidUTF8(problem.Message[:min(len(problem.Message), maxProblemLength)], ""),
+			Scope: protocol.Problem_Scope(problem.Scope), Port: truncateText(problem.Port, maxProblemLength), Message: truncateText(problem.Message, maxProblemLength),
 		})
 	}
 	return converted
+}
+
+func truncateText(text string, maxLength int) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxLength)], "")
 }
 
 func listProblemMessages(health *vswitch.Health) (messages []string) {

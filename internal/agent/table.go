@@ -119,7 +119,7 @@ func (t *table) getAlarms() (holdReason, switchError string) {
 	if message := t.switchError.Load(); message != nil {
 		switchError = *message
 	}
-	return holdReason, switchError
+	return truncateText(holdReason, maxAlarmLength), truncateText(switchError, maxAlarmLength)
 }
 
 func (t *table) isHeld() bool { return t.holdReason.Load() != nil }

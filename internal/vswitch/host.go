@@ -57,6 +57,8 @@ type LocalPort struct {
 	Slot   uint16
 	Name   entry.NameHash
 	Tenant uint32
+	// Network is 0 for a gateway.
+	Network uint32
 	// IsUnfiltered is set without port security. Conntrack then gets only copies of the packets.
 	IsUnfiltered bool
 	// HasMetadata says that the port needs the metadata proxy.
@@ -110,6 +112,8 @@ type Health struct {
 	UnreachablePeers []entry.IP
 	// UnmappedNetworks are the sorted numbers of the provider networks in Requirements to which no patch port leads.
 	UnmappedNetworks []uint32
+	// UnmappedPorts are the local ports in those networks.
+	UnmappedPorts []LocalPort
 	// DisconnectedNetworks are the others whose bridge has lost the link of every interface.
 	DisconnectedNetworks []uint32
 	// UnsettledGateways are the slots of the gateways in Requirements whose election or handover has not ended.

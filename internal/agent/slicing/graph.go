@@ -1,6 +1,7 @@
 package slicing
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -129,13 +130,43 @@ func (g *graph) addPublicNetworks(set partitionSet) {
 	}
 }
 
-// addReached adds to reached what the port in slot reaches, and returns it. reached must be closed under the edges.
-func (g *graph) addReached(reached partitionSet, slot uint16) partitionSet {
-	for stack := append([]entry.PartitionID(nil), g.roots[slot]...); len(stack) > 0; {
+// addReached adds to reached what roots reach, and returns it. reached must be closed under the edges.
+func (g *graph) addReached(reached partitionSet, roots ...entry.PartitionID) partitionSet {
+	for stack := slices.Clone(roots); len(stack) > 0; {
 		id := stack[len(stack)-1]
 		if stack = stack[:len(stack)-1]; !reached[id] {
 			reached[id], stack = true, append(stack, g.edges[id]...)
 		}
 	}
 	return reached
+}
+
+// closure is what one root reaches. All ports with that root share it, and so do all networks of a router.
+type closure struct {
+	partitions []entry.PartitionID
+	// recordCount is that of the deferrable records in partitions that no view has yet.
+	recordCount int
+	awaited     []*pendingView
+}
+
+// listInactivePorts returns newPorts in the order of their slots, and their distinct closures.
+func (g *graph) listInactivePorts(newPorts map[uint16][]entry.Record) (ports []*inactivePort, closures []*closure) {
+	byRoot := map[entry.PartitionID]*closure{}
+	for _, slot := range slices.Sorted(maps.Keys(newPorts)) {
+		port := &inactivePort{records: newPorts[slot]}
+		for _, root := range g.roots[slot] {
+			if byRoot[root] == nil {
+				added := &closure{partitions: slices.Collect(maps.Keys(g.addReached(partitionSet{}, root)))}
+				byRoot[root], closures = added, append(closures, added)
+				for _, id := range added.partitions {
+					if id.Kind() == entry.PartitionNetwork || id.Kind() == entry.PartitionRouter { // Their edges are symmetric.
+						byRoot[id] = added
+					}
+				}
+			}
+			port.closures = append(port.closures, byRoot[root])
+		}
+		ports = append(ports, port)
+	}
+	return ports, closures
 }

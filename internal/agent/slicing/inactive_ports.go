@@ -1,19 +1,21 @@
 package slicing
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
 )
 
-// portClass is the new ports that have the same network and groups, or one new gateway.
-type portClass struct {
-	// records has those for which getActivatedSlot returns their slots.
-	records []entry.Record
-	reached partitionSet
-	awaited []*pendingView
+// inactivePort is a new port or gateway.
+type inactivePort struct {
+	// records has those for which getActivatedSlot returns its slot.
+	records  []entry.Record
+	closures []*closure
+}
+
+func (p *inactivePort) isWaiting() bool {
+	return slices.ContainsFunc(p.closures, func(reached *closure) bool { return len(reached.awaited) > 0 })
 }
 
 // getActivatedSlot returns the slot of the port that passes no packet without the flows of record, or 0.
@@ -30,36 +32,73 @@ func getActivatedSlot(record entry.Record) (slot uint16, isPrimary bool) {
 	return 0, false
 }
 
-func classifyPorts(newPorts map[uint16][]entry.Record, input *graph) (classes []*portClass) {
-	byRoots := map[string]*portClass{}
-	for _, slot := range slices.Sorted(maps.Keys(newPorts)) {
-		slices.Sort(input.roots[slot])
-		key := fmt.Sprint(input.roots[slot])
-		if byRoots[key] == nil {
-			byRoots[key] = &portClass{reached: input.addReached(partitionSet{}, slot)}
-			classes = append(classes, byRoots[key])
+// openAwaitedViews opens one view for each inactive port that needs many of the records in counts, and deletes those from counts.
+// It counts a partition once for each closure of the port that has it, so its work is linear in the ports and the edges.
+func (s *Scheduler) openAwaitedViews(next *Write, counts map[entry.PartitionID]int) {
+	containing := map[entry.PartitionID][]*closure{}
+	for _, reached := range s.closures {
+		for _, id := range reached.partitions {
+			if count, found := counts[id]; found {
+				containing[id], reached.recordCount = append(containing[id], reached), reached.recordCount+count
+			}
 		}
-		byRoots[key].records = append(byRoots[key].records, newPorts[slot]...)
 	}
-	return classes
+	for _, port := range s.inactive {
+		recordCount := 0
+		for _, reached := range port.closures {
+			recordCount += reached.recordCount
+		}
+		if !s.isLarge(recordCount) {
+			continue
+		}
+		taken := map[entry.PartitionID]int{}
+		for _, reached := range port.closures {
+			for index := 0; reached.recordCount > 0; index++ {
+				if id := reached.partitions[index]; counts[id] > 0 {
+					taken[id] = counts[id]
+					delete(counts, id)
+					for _, other := range containing[id] {
+						other.recordCount -= taken[id]
+					}
+				}
+			}
+		}
+		s.openView(next, taken)
+	}
+}
+
+// findAwaitedViews sets closure.awaited and pendingView.isAwaited.
+func (s *Scheduler) findAwaitedViews() {
+	lastWaiter := map[*pendingView]*closure{}
+	for _, reached := range s.closures {
+		for _, id := range reached.partitions {
+			if view := s.byPartition[id]; view != nil && lastWaiter[view] != reached {
+				lastWaiter[view], reached.awaited = reached, append(reached.awaited, view)
+			}
+		}
+		reached.partitions = nil
+	}
+	for _, view := range s.views {
+		view.isAwaited = lastWaiter[view] != nil
+	}
 }
 
 // activatePorts adds to next the ports that wait for no view.
 func (s *Scheduler) activatePorts(next *Write) {
 	s.inactiveSlots = nil
-	s.inactive = slices.DeleteFunc(s.inactive, func(class *portClass) bool {
-		if len(class.awaited) == 0 {
-			next.Added = append(next.Added, class.records...)
+	s.closures = slices.DeleteFunc(s.closures, func(reached *closure) bool { return len(reached.awaited) == 0 })
+	s.inactive = slices.DeleteFunc(s.inactive, func(port *inactivePort) bool {
+		if !port.isWaiting() {
+			next.Added = append(next.Added, port.records...)
 			return true
 		}
-		for _, record := range class.records {
+		for _, record := range port.records {
 			if slot, isPrimary := getActivatedSlot(record); isPrimary {
 				s.inactiveSlots = append(s.inactiveSlots, slot)
 			}
 		}
 		return false
 	})
-	slices.Sort(s.inactiveSlots)
 }
 
 // takeNewPorts returns the activating records of each port that the switch lacks, by slot, and removes those from next.
@@ -67,8 +106,8 @@ func (s *Scheduler) takeNewPorts(next *Write) map[uint16][]entry.Record {
 	withheld, isNew, isReplaced := map[entry.Record]bool{}, map[uint16]bool{}, map[uint16]bool{}
 	// A gateway that only changes its slot keeps most of its flows.
 	hadGateway := map[uint32]bool{}
-	for _, class := range s.inactive {
-		for _, record := range class.records {
+	for _, port := range s.inactive {
+		for _, record := range port.records {
 			withheld[record] = true
 		}
 	}

@@ -26,6 +26,8 @@ type pendingView struct {
 	nextBucket, recordCount int
 	// growth is the net number of records that are not wide and that were added since the last slice.
 	growth int
+	// isAwaited says that an inactive port reaches one of the partitions.
+	isAwaited bool
 	// conjunctions has each entry.Conjunction that has passed through the view.
 	conjunctions []entry.Record
 }

@@ -39,7 +39,9 @@ type Scheduler struct {
 	views       []*pendingView
 	byPartition map[entry.PartitionID]*pendingView
 	lastID      uint32
-	inactive    []*portClass
+	// inactive is in the order of the slots, and closures has what those ports reach.
+	inactive []*inactivePort
+	closures []*closure
 	// inactiveSlots is never modified in place.
 	inactiveSlots []uint16
 }
@@ -110,14 +112,13 @@ func (s *Scheduler) plan(next *Write, selectInput Selector) {
 	newPorts, input := s.takeNewPorts(next), readGraph(selectInput, relevant)
 	urgent, awaited := s.findCollisions(next), partitionSet{}
 	input.addPublicNetworks(urgent)
-	s.inactive = classifyPorts(newPorts, input)
-	for _, class := range s.inactive {
-		maps.Copy(awaited, class.reached)
-	}
+	s.inactive, s.closures = input.listInactivePorts(newPorts)
 	active := partitionSet{}
-	for slot := range input.roots {
-		if _, isNew := newPorts[slot]; !isNew {
-			input.addReached(active, slot)
+	for slot, roots := range input.roots {
+		if _, isNew := newPorts[slot]; isNew {
+			input.addReached(awaited, roots...)
+		} else {
+			input.addReached(active, roots...)
 		}
 	}
 	// A partition that no port explains has another user.
@@ -127,25 +128,14 @@ func (s *Scheduler) plan(next *Write, selectInput Selector) {
 	maps.DeleteFunc(counts, func(id entry.PartitionID, _ int) bool {
 		return !isSliceable(id) || isUrgent(id) || s.byPartition[id] != nil
 	})
-	for _, view := range slices.Clone(s.views) {
-		if slices.ContainsFunc(view.Partitions, isUrgent) {
-			s.closeView(view, next)
-		}
-	}
+	s.closeViews(next, func(view *pendingView) bool { return slices.ContainsFunc(view.Partitions, isUrgent) })
 
-	for _, class := range s.inactive {
-		s.openView(next, counts, maps.Keys(class.reached))
-	}
+	s.openAwaitedViews(next, counts)
 	maps.DeleteFunc(counts, func(id entry.PartitionID, _ int) bool { return awaited[id] })
-	s.openView(next, counts, maps.Keys(counts))
-	for _, class := range s.inactive {
-		for id := range class.reached {
-			if view := s.byPartition[id]; view != nil && !slices.Contains(class.awaited, view) {
-				class.awaited = append(class.awaited, view)
-			}
-		}
-		class.reached = nil
+	if s.isLarge(sumCounts(counts)) {
+		s.openView(next, counts)
 	}
+	s.findAwaitedViews()
 	s.activatePorts(next)
 }
 
@@ -197,41 +187,45 @@ func splitRuns(records []entry.Record) iter.Seq[[]entry.Record] {
 	}
 }
 
-// openView makes those of candidates that counts has a pending view, if they have enough records, and then deletes them from counts.
-func (s *Scheduler) openView(next *Write, counts map[entry.PartitionID]int, candidates iter.Seq[entry.PartitionID]) {
-	var partitions []entry.PartitionID
-	recordCount := 0
-	for id := range candidates {
-		if count, found := counts[id]; found {
-			partitions, recordCount = append(partitions, id), recordCount+count
-		}
+func sumCounts(counts map[entry.PartitionID]int) (recordCount int) {
+	for _, count := range counts {
+		recordCount += count
 	}
-	if !s.isLarge(recordCount) {
-		return
-	}
-	slices.Sort(partitions)
+	return recordCount
+}
+
+// openView makes the partitions of counts a pending view.
+func (s *Scheduler) openView(next *Write, counts map[entry.PartitionID]int) {
+	partitions := slices.Sorted(maps.Keys(counts))
 	s.lastID++
-	view := newPendingView(vswitch.PendingView{ID: s.lastID, Partitions: partitions}, recordCount, s.getSliceSize())
+	view := newPendingView(vswitch.PendingView{ID: s.lastID, Partitions: partitions}, sumCounts(counts), s.getSliceSize())
 	s.views, next.Opened = append(s.views, view), append(next.Opened, view.PendingView)
 	if s.byPartition == nil {
 		s.byPartition = map[entry.PartitionID]*pendingView{}
 	}
 	for _, id := range partitions {
 		s.byPartition[id] = view
-		delete(counts, id)
 	}
 }
 
-// closeView adds all that view has left to next.
-func (s *Scheduler) closeView(view *pendingView, next *Write) {
-	for view.recordCount > 0 {
-		view.takeBucket(next)
-	}
-	next.Removed, next.Added = cancelEqualRecords(next.Removed, next.Added)
-	next.Closed = append(next.Closed, view.ID)
-	s.views = slices.DeleteFunc(s.views, func(other *pendingView) bool { return other == view })
-	for _, id := range view.Partitions {
-		delete(s.byPartition, id)
+// closeViews adds all that the selected views have left to next.
+func (s *Scheduler) closeViews(next *Write, isSelected func(*pendingView) bool) {
+	viewCount := len(s.views)
+	s.views = slices.DeleteFunc(s.views, func(view *pendingView) bool {
+		if !isSelected(view) {
+			return false
+		}
+		for view.recordCount > 0 {
+			view.takeBucket(next)
+		}
+		next.Closed = append(next.Closed, view.ID)
+		for _, id := range view.Partitions {
+			delete(s.byPartition, id)
+		}
+		return true
+	})
+	if len(s.views) < viewCount {
+		next.Removed, next.Added = cancelEqualRecords(next.Removed, next.Added)
 	}
 }
 
@@ -253,17 +247,14 @@ func (s *Scheduler) distribute(next *Write) {
 // TakeSlice appends the next slice to the empty next. It requires IsPending.
 // It prefers the smallest view that a port waits for, and activates that port with the last one.
 func (s *Scheduler) TakeSlice(next *Write) {
-	isUnawaited := map[*pendingView]int{}
-	for _, view := range s.views {
-		isUnawaited[view] = 1
-	}
-	for _, class := range s.inactive {
-		for _, view := range class.awaited {
-			isUnawaited[view] = 0
-		}
-	}
 	view := slices.MinFunc(s.views, func(a, b *pendingView) int {
-		return cmp.Or(cmp.Compare(isUnawaited[a], isUnawaited[b]), cmp.Compare(a.recordCount, b.recordCount))
+		switch {
+		case a.isAwaited == b.isAwaited:
+			return cmp.Compare(a.recordCount, b.recordCount)
+		case a.isAwaited:
+			return -1
+		}
+		return 1
 	})
 	if view.recordCount > s.getSliceSize() {
 		next.ExpectedGrowth, view.growth = max(view.growth, 0), 0
@@ -274,9 +265,10 @@ func (s *Scheduler) TakeSlice(next *Write) {
 		next.SliceOf = view.ID
 		return
 	}
-	s.closeView(view, next)
-	for _, class := range s.inactive {
-		class.awaited = slices.DeleteFunc(class.awaited, func(other *pendingView) bool { return other == view })
+	isFinished := func(other *pendingView) bool { return other == view }
+	s.closeViews(next, isFinished)
+	for _, reached := range s.closures {
+		reached.awaited = slices.DeleteFunc(reached.awaited, isFinished)
 	}
 	s.activatePorts(next)
 }

@@ -2,6 +2,7 @@ package slicing
 
 import (
 	"iter"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -82,5 +83,41 @@ func TestChangeThatDependsOnAPendingViewClosesIt(t *testing.T) {
 		input := newCountedInput(t)
 		require.Len(t, input.addRecords(record).Closed, 1, name)
 		require.Empty(t, input.scheduler.ListInactiveSlots(), name)
+	}
+}
+
+func TestPlanIsLinearInTheNewPortsAndTheirPartitions(t *testing.T) {
+	const portCount, firstNumber = 1000, 10
+	for name, newRecords := range map[string]func(slot uint16, number uint32) []entry.Record{
+		"a common group, and one for each port": func(slot uint16, number uint32) []entry.Record {
+			return append(newPort(slot, number), newRecord(entry.PartitionLocalPorts, 1, entry.PortGroup{Slot: slot, Group: otherGroup}.Encode()),
+				newRule(otherGroup, number), newConjunction(number, slot))
+		},
+		"a router with one network for each port": func(slot uint16, number uint32) []entry.Record {
+			return append(newPort(slot, number), newRecord(entry.PartitionNetwork, number, entry.MACLocation{MAC: 1, TunnelIP: 1}.Encode()),
+				newRecord(entry.PartitionRouter, 1, entry.RouterInterface{Network: number}.Encode()))
+		},
+	} {
+		input := &countedInput{scheduler: Scheduler{SliceSize: 64}}
+		input.addRecords(append(newPort(1, activeGroup), newRecord(entry.PartitionLocalPorts, 1, entry.PipelineOptions(0).Encode()))...)
+		var records []entry.Record
+		for number := uint32(firstNumber); number < firstNumber+portCount; number++ {
+			records = append(records, newRecords(uint16(number), number)...)
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		written := input.addRecords(records...).Added
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(2048*len(records)), "allocated bytes with %s", name)
+
+		for input.scheduler.IsPending() {
+			require.Len(t, input.scheduler.ListInactiveSlots(), portCount, name)
+			var slice Write
+			input.scheduler.TakeSlice(&slice)
+			written = append(written, slice.Added...)
+		}
+		require.Greater(t, input.scheduler.lastID, uint32(0), "views with %s", name)
+		require.Empty(t, input.scheduler.ListInactiveSlots(), name)
+		require.Equal(t, len(records), len(written), name)
 	}
 }

@@ -145,6 +145,9 @@ func (s *Switch) computeHealth(o *observation, requirements vswitch.Requirements
 		if group != nil {
 			health.Problems = append(health.Problems, listPortProblems(group, o.blockedPorts)...)
 		}
+		if _, isUnmapped := slices.BinarySearch(health.UnmappedNetworks, port.Network); isUnmapped {
+			health.UnmappedPorts = append(health.UnmappedPorts, port)
+		}
 		lacksMetadata := group != nil && port.HasMetadata && metadataDefect != ""
 		if lacksMetadata {
 			health.Problems = append(health.Problems, vswitch.Problem{Scope: vswitch.ScopePort, Port: group[0].getPortID(), Message: metadataDefect})
@@ -170,16 +173,20 @@ func (s *Switch) updateHealth(update func()) {
 	if !slices.Equal(previous.DisconnectedNetworks, next.DisconnectedNetworks) {
 		wait.Signal(s.gateways.writeSignal)
 	}
-	for _, problem := range next.Problems {
-		if !slices.Contains(previous.Problems, problem) {
-			s.getProblemLogger(problem).Warn("found a problem")
-		}
+	for _, problem := range subtractProblems(next.Problems, previous.Problems) {
+		s.getProblemLogger(problem).Warn("found a problem")
 	}
-	for _, problem := range previous.Problems {
-		if !slices.Contains(next.Problems, problem) {
-			s.getProblemLogger(problem).Info("a problem has ended")
-		}
+	for _, problem := range subtractProblems(previous.Problems, next.Problems) {
+		s.getProblemLogger(problem).Info("a problem has ended")
 	}
+}
+
+func subtractProblems(problems, excluded []vswitch.Problem) []vswitch.Problem {
+	isExcluded := make(map[vswitch.Problem]bool, len(excluded))
+	for _, problem := range excluded {
+		isExcluded[problem] = true
+	}
+	return slices.DeleteFunc(slices.Clone(problems), func(problem vswitch.Problem) bool { return isExcluded[problem] })
 }
 
 func (s *Switch) getProblemLogger(problem vswitch.Problem) *slog.Logger {

@@ -129,9 +129,16 @@ func (o *observation) listUnmappedNetworks(requirements vswitch.Requirements) []
 	})
 }
 
+// maxNamedProviderCount keeps the log short, and leaves room for other problems in a report.
+const maxNamedProviderCount = 8
+
 func (o *observation) listProviderProblems(requirements vswitch.Requirements) (problems []vswitch.Problem) {
 	for _, network := range slices.Sorted(maps.Keys(requirements.Providers)) {
-		if provider := requirements.Providers[network]; !slices.Contains(o.physicalNetworks, provider.PhysicalNetwork) {
+		switch provider := requirements.Providers[network]; {
+		case slices.Contains(o.physicalNetworks, provider.PhysicalNetwork):
+		case len(problems) == maxNamedProviderCount:
+			return append(problems, newProblem(vswitch.ScopeSetup, "more than %d provider networks have a physical_network that is not in --bridge-mappings", maxNamedProviderCount))
+		default:
 			problems = append(problems, newProblem(vswitch.ScopeSetup,
 				"a port, floating IP or gateway needs the provider network with VNI %d and VLAN %d, whose physical_network is not in --bridge-mappings", network, provider.VLAN))
 		}
