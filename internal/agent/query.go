@@ -55,10 +55,14 @@ func (t *table) compareTable(query *protocol.Query) *protocol.Reply {
 	case query.Kind == protocol.Query_KIND_VERIFY:
 		compiler := pipeline.New()
 		compiler.SetBindings(t.target.GetBindings())
-		desired = compiler.Compile(t.getFollower().All())
+		records := t.getFollower().All()
 		if !t.needsSynchronize.Load() {
-			next = t.takeWrite() // A backlog is no difference.
+			next = t.takeWrite() // A backlog is no difference, and neither is a pending slice.
+			if t.preview == nil {
+				records = t.slices.scheduler.ScanWritten(records)
+			}
 		}
+		desired = compiler.Compile(records)
 	case query.Kind == protocol.Query_KIND_ADOPT:
 		difference, err = t.adopt(query.Nonce)
 	default:
@@ -67,9 +71,6 @@ func (t *table) compareTable(query *protocol.Query) *protocol.Reply {
 	t.mutex.Unlock()
 	if desired != nil {
 		_, _ = t.performWrite(next, vswitch.Fenced) // A failure shows as a difference.
-		for isPending := true; isPending; {
-			isPending = t.performSlice()
-		}
 		difference, err = t.target.Synchronize(vswitch.Fence{}, desired, vswitch.DryRun)
 	}
 	if err != nil {

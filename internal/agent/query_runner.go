@@ -9,8 +9,12 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
-// maxQueryPause bounds the pause between two queries.
-const maxQueryPause = 250 * time.Millisecond
+const (
+	// maxQueryPause bounds the pause between two queries.
+	maxQueryPause = 250 * time.Millisecond
+	// These bound the wait for pending slices. A controller gives a query 30 s.
+	listingSliceTimeout, verifySliceTimeout = time.Second, 10 * time.Second
+)
 
 // queryRunner runs one query at a time, and pauses after each for as long as it
 // took. However many arrive, a delta competes with at most one of them.
@@ -20,7 +24,7 @@ type queryRunner struct {
 	// slot has the capacity 1, and guards nextStart.
 	slot      chan struct{}
 	nextStart time.Time
-	// background holds the goroutine of a listing.
+	// background holds the goroutine of a query that only reads.
 	background sync.WaitGroup
 }
 
@@ -53,11 +57,11 @@ func (r *queryRunner) readTable(ctx context.Context) ([]string, error) {
 		return nil, ctx.Err()
 	}
 	defer releaseSlot()
-	r.table.waitForSlices()
+	r.table.waitForSlices(ctx, listingSliceTimeout)
 	return r.table.target.ListFlows()
 }
 
-// runQuery returns nil if ctx ends first. It does not wait for a listing then, because the next session must not.
+// runQuery returns nil if ctx ends first. It waits only for an adoption then, because the next session must not.
 func (r *queryRunner) runQuery(ctx context.Context, query *protocol.Query) *protocol.Reply {
 	if query.Kind == protocol.Query_KIND_LIST_FLOWS && query.Offset > 0 {
 		return r.listFlows(query) // A later page does not read the switch.
@@ -67,15 +71,14 @@ func (r *queryRunner) runQuery(ctx context.Context, query *protocol.Query) *prot
 		return nil
 	}
 	// An adoption writes, so it must end before its session does.
-	if query.Kind != protocol.Query_KIND_LIST_FLOWS {
+	if query.Kind == protocol.Query_KIND_ADOPT {
 		defer releaseSlot()
 		return r.table.answerQuery(query)
 	}
 	replies := make(chan *protocol.Reply, 1)
 	r.background.Go(func() {
 		defer releaseSlot()
-		r.table.waitForSlices()
-		replies <- r.listFlows(query)
+		replies <- r.runRead(ctx, query)
 	})
 	select {
 	case reply := <-replies:
@@ -83,6 +86,21 @@ func (r *queryRunner) runQuery(ctx context.Context, query *protocol.Query) *prot
 	case <-ctx.Done():
 		return nil
 	}
+}
+
+// runRead answers any query but an adoption.
+func (r *queryRunner) runRead(ctx context.Context, query *protocol.Query) *protocol.Reply {
+	switch query.Kind {
+	case protocol.Query_KIND_LIST_FLOWS:
+		r.table.waitForSlices(ctx, listingSliceTimeout)
+		return r.listFlows(query)
+	case protocol.Query_KIND_VERIFY:
+		r.table.waitForSlices(ctx, verifySliceTimeout)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return r.table.answerQuery(query)
 }
 
 func (r *queryRunner) listFlows(query *protocol.Query) *protocol.Reply {

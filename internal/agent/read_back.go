@@ -32,7 +32,7 @@ func newBackgroundReader(target vswitch.Switch) backgroundReader {
 }
 
 func (t *table) isReadInBackground() bool {
-	return t.reader.target != nil && t.input.GetSummary().Count >= vswitch.MinBackgroundCount
+	return t.reader.target != nil && max(t.input.GetSummary().Count, t.target.GetState().FlowCount) >= vswitch.MinBackgroundCount
 }
 
 // resumption collects the changes of the retained input that follow the switch's version.
@@ -63,8 +63,8 @@ func (t *table) resumeWrites(resumed *resumption) {
 	}
 }
 
-// startReadBack writes what is pending, and returns a read-back of the table. It
-// returns nil if the table is small, or if it lacks flows. The caller holds writeLock.
+// startReadBack writes what is pending, apart from slices, and returns a read-back of
+// the table. It returns nil if the table is small, or if it lacks flows. The caller holds writeLock.
 func (t *table) startReadBack() vswitch.ReadBack {
 	t.mutex.Lock()
 	isResuming := t.reader.canResume
@@ -76,12 +76,12 @@ func (t *table) startReadBack() vswitch.ReadBack {
 	}
 	t.needsSynchronize.Store(false)
 	t.pipeline.SetBindings(t.bindings)
-	desired := t.pipeline.AppendTable(make([]flow.Flow, 0, t.input.GetSummary().Count*5/4), t.input.All())
 	next := t.takeWrite()
+	desired := t.pipeline.AppendTable(make([]flow.Flow, 0, t.input.GetSummary().Count*5/4), t.slices.scheduler.ScanWritten(t.input.All()))
 	t.mutex.Unlock()
 
 	var started vswitch.ReadBack
-	if !t.slices.scheduler.IsPending() && int(t.target.GetState().FlowCount)+t.countGrowth(next) == len(desired) {
+	if (!isResuming || !t.slices.scheduler.IsPending()) && int(t.target.GetState().FlowCount)+t.countGrowth(next) == len(desired) {
 		started = t.reader.target.StartReadBack(desired)
 	}
 	if started == nil && isResuming {
@@ -155,6 +155,12 @@ func (t *table) finishReadBack(err error) {
 
 // verifyInBackground is compareTable for KIND_VERIFY and a large table. It returns nil if the caller must call that.
 func (t *table) verifyInBackground(query *protocol.Query) *protocol.Reply {
+	t.mutex.Lock()
+	hasOtherBindings := t.isReadInBackground() && t.preview == nil && !maps.Equal(t.bindings, t.target.GetBindings())
+	t.mutex.Unlock()
+	if hasOtherBindings {
+		t.writeBindings()
+	}
 	t.writeLock <- struct{}{}
 	t.mutex.Lock()
 	isStreaming := t.input.IsStreaming()

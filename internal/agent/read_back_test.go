@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +29,8 @@ type slowReadingSwitch struct {
 	isRepairComplete               chan bool
 	isComplete, refusesResumption  bool
 	synchronizeCount, readingCount int
+	// desired is that of the last read-back.
+	desired []flow.Flow
 }
 
 func (s *slowReadingSwitch) SetViewReader(vswitch.ViewReader, *vswitch.ViewChanges) {}
@@ -37,7 +41,8 @@ func (s *slowReadingSwitch) Invalidated() <-chan struct{}                       
 func (s *slowReadingSwitch) CanResume(vswitch.Bindings) bool                        { return !s.refusesResumption }
 func (s *slowReadingSwitch) Close()                                                 {}
 
-func (s *slowReadingSwitch) StartReadBack([]flow.Flow) vswitch.ReadBack {
+func (s *slowReadingSwitch) StartReadBack(desired []flow.Flow) vswitch.ReadBack {
+	s.desired = desired
 	s.readingCount++
 	return s
 }
@@ -111,6 +116,75 @@ func TestChangesPassAReadBack(t *testing.T) {
 		target.isRepairComplete <- false
 		target.requireTable(t, source)
 		require.Equal(t, [2]int{2, 1}, [2]int{target.readingCount, target.synchronizeCount})
+	})
+}
+
+func (s *slowReadingSwitch) Inspect(vswitch.Requirements) vswitch.Inspection {
+	return vswitch.Inspection{}
+}
+
+// replacePartitions applies and writes a delta, apart from its slices.
+func replacePartitions(t *testing.T, written *table, source *frameSource, partitions map[entry.PartitionID][]entry.Entry) {
+	var encoder entry.Encoder
+	for id, entries := range partitions {
+		encoder.Replace(id, entries)
+		maps.DeleteFunc(source.records, func(_ uint64, record entry.Record) bool { return record.Partition == id })
+		for _, added := range entries {
+			source.records[added.Key] = entry.Record{Partition: id, Entry: added}
+		}
+	}
+	require.NoError(t, receiveFrames(written, append(appendAllBlocks(nil, encoder.Finish()), source.encodeDelta()...)))
+	written.flush(false)
+}
+
+func TestChangesPassAReadBackWhileSlicesArePending(t *testing.T) {
+	for _, isVerify := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			large, target, source := newLargeTable(t, "")
+			localPorts, options := entry.NewPartitionID(entry.PartitionLocalPorts, 1), entry.PipelineOptions(0).Encode()
+			replacePartitions(t, large, source, map[entry.PartitionID][]entry.Entry{localPorts: {options}})
+			// One view leaves, and a smaller one enters with a new port.
+			var entering []entry.Entry
+			for index := range entry.MAC(vswitch.MinBackgroundCount / 2) {
+				entering = append(entering, entry.MACLocation{MAC: 6<<40 + index, TunnelIP: 1}.Encode())
+			}
+			replacePartitions(t, large, source, map[entry.PartitionID][]entry.Entry{
+				localPorts: {options, entry.PortNetwork{Slot: 1, Network: 3, Tenant: 1}.Encode()},
+				entry.NewPartitionID(entry.PartitionNetwork, 2): nil, entry.NewPartitionID(entry.PartitionNetwork, 3): entering,
+			})
+			large.writeSlice()
+			require.Equal(t, []uint16{1}, large.slices.getInactiveSlots())
+			target.synchronizeCount = 0
+
+			if isVerify {
+				go large.answerQuery(&protocol.Query{Kind: protocol.Query_KIND_VERIFY})
+				synctest.Wait()
+			} else {
+				require.True(t, large.repairInBackground())
+			}
+			digest, _ := target.GetDigest()
+			require.Equal(t, digest, flow.ComputeDigest(target.desired), "the read-back must expect no pending slice")
+			startWriter(t, large)
+			require.NoError(t, receiveFrames(large, source.encodeDelta()))
+			target.requireTable(t, source)
+			target.isRepairComplete <- true
+			synctest.Wait()
+			require.Zero(t, target.synchronizeCount)
+		})
+	}
+}
+
+func TestSessionEndsWithoutWaitingForAVerify(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		large, target, _ := newLargeTable(t, "")
+		runner := newQueryRunner(large)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		require.Nil(t, runner.runQuery(ctx, &protocol.Query{Kind: protocol.Query_KIND_VERIFY}))
+		synctest.Wait()
+		require.Equal(t, 1, target.readingCount)
+		target.isRepairComplete <- true
+		runner.background.Wait()
 	})
 }
 

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -97,11 +98,13 @@ func (t *table) continueSlices(err error) {
 	}
 }
 
-// waitForSlices lets a listing show a whole table, unless further views keep entering or the agent has no master.
-func (t *table) waitForSlices() {
-	const pollInterval, timeout = 5 * time.Millisecond, time.Second
+// waitForSlices lets a query see a whole table, unless further views keep entering or the agent has no master.
+func (t *table) waitForSlices(ctx context.Context, timeout time.Duration) {
+	const pollInterval = 5 * time.Millisecond
 	for deadline := time.Now().Add(timeout); t.slices.pendingCount.Load() > 0 && time.Now().Before(deadline); {
-		time.Sleep(pollInterval)
+		if wait.Sleep(ctx, pollInterval) != nil {
+			return
+		}
 	}
 }
 

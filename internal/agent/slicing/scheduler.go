@@ -64,6 +64,41 @@ func (s *Scheduler) CountPendingRecords() (recordCount int) {
 	return recordCount
 }
 
+// ScanWritten returns the records that the switch has once it has all writes so far. input is the view after them.
+func (s *Scheduler) ScanWritten(input iter.Seq[entry.Record]) iter.Seq[entry.Record] {
+	if !s.IsPending() {
+		return input
+	}
+	// A record has 1 if only input has it, and -1 if only the switch does.
+	counts := make(map[entry.Record]int, s.CountPendingRecords())
+	addCounts := func(records []entry.Record, count int) {
+		for _, record := range records {
+			counts[record] += count
+		}
+	}
+	for _, view := range s.views {
+		for _, bucket := range view.buckets {
+			addCounts(bucket[sideRemoved], -1)
+			addCounts(bucket[sideAdded], 1)
+		}
+	}
+	for _, port := range s.inactive {
+		addCounts(port.records, 1)
+	}
+	return func(yield func(entry.Record) bool) {
+		for record := range input {
+			if counts[record] <= 0 && !yield(record) {
+				return
+			}
+		}
+		for record, count := range counts {
+			if count < 0 && !yield(record) {
+				return
+			}
+		}
+	}
+}
+
 // Reset forgets all that is pending, for a caller that writes the whole table.
 func (s *Scheduler) Reset() { *s = Scheduler{SliceSize: s.SliceSize, lastID: s.lastID} }
 

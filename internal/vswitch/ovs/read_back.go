@@ -52,6 +52,8 @@ type readBack struct {
 	desired []flow.Flow
 	// isWritten has the flows that a bundle has put or deleted since the start. Switch.mutex guards it.
 	isWritten map[openflow.FlowID]bool
+	// puts, unless it is nil, has those of them that the switch has now.
+	puts map[openflow.FlowID]openflow.Flow
 
 	// Compare sets these fields. found and markers describe the table as it was read.
 	found         tableDigest
@@ -114,8 +116,14 @@ func (l *link) assumeInstalled(batch *vswitch.Batch) {
 // recordForReadBacks follows the commit of change.
 func (l *link) recordForReadBacks(change *tableChange) {
 	for _, running := range l.readBacks {
-		for _, written := range slices.Concat(change.deletes, change.puts) {
-			running.isWritten[written.ComputeID()] = true
+		for index, written := range slices.Concat(change.deletes, change.puts) {
+			id := written.ComputeID()
+			running.isWritten[id] = true
+			if index < len(change.deletes) {
+				delete(running.puts, id)
+			} else if running.puts != nil {
+				running.puts[id] = written
+			}
 		}
 	}
 }

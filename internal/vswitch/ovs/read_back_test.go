@@ -119,3 +119,36 @@ func TestTableWithAPendingViewIsNotResumed(t *testing.T) {
 	f.SetInstalledBindings(bindings)
 	requireResumption(true, vswitch.Batch{})
 }
+
+func TestWritesPassAListingOfALargeTable(t *testing.T) {
+	t.Parallel()
+	const maxStepCount, minPassedCount = 400, 4
+	// The neighbors that applyChange adds are not in the table yet.
+	f, desired := newFixture(t), slices.Delete(newNeighbors(vswitch.MinBackgroundCount+maxStepCount), 1000, 1000+maxStepCount)
+	f.synchronizeTable(newFence(1, 1), desired)
+	tables := map[uint64][]flow.Flow{1: desired}
+	// A listing that blocks writes lets one pass before it, and perhaps a second.
+	for step, passedCount := 0, uint64(0); passedCount < minPassedCount; {
+		var lines []string
+		var version uint64
+		listed, startVersion := make(chan error, 1), f.GetState().Fence.Version
+		go func() {
+			var err error
+			lines, version, err = f.ListFlowsWithVersion()
+			listed <- err
+		}()
+		for lastStep := step + 2*minPassedCount; step < lastStep; step++ {
+			require.Less(t, step, maxStepCount, "no listing has let %d writes pass", minPassedCount)
+			desired = f.applyChange(desired, step)
+			tables[uint64(2+step)] = desired
+		}
+		require.NoError(t, <-listed)
+		var expected []string
+		for _, current := range tables[version] {
+			expected = append(expected, current.String())
+		}
+		slices.Sort(expected)
+		require.True(t, slices.Equal(expected, lines), "the listing differs from the table of its version %d", version)
+		passedCount = version - startVersion
+	}
+}
