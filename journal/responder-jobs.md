@@ -23,4 +23,4 @@ Two other designs were considered, and not built. A backoff for unanswered probe
 
 **Cost.** A tenant with more than 1,024 due frames gets them later: its 15,360 probes take 15 s. Indexes stay in memory until they have been unused for 64 s. Above 1,024 learned flows, the check for foreign changes takes one shard per second.
 
-**What remains.** One turn can build one index, which is linear in a network or in the local ports. Tenants of one provider network share its 4,096 announcements of a write.
+**What remains.** One turn can build one index, or take the changes of one write. With generated views of 157,000 to 217,000 entries and a simulated switch, on a loaded machine, the slowest periodic turn took 12 ms, an index 55 ms, and the first turn after a write of 226,000 changed addresses 222 ms. Tenants of one provider network share its 4,096 announcements of a write.
