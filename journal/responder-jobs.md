@@ -9,7 +9,7 @@
 The same mistake was in other places:
 
 - Announcements, refreshes of learned flows, deliveries to a migration's target and the answer to another agent's invitation also sent without a bound.
-- The tenants shared the 4,096 announcements of a write, the allowance for reading the view, and the queue of each shared meter.
+- The tenants shared the 4,096 announcements of a write, the allowance for reading the view, the list of forgotten holders, and the queue of each shared meter.
 - Every packet and every tick built their indexes again, including that of all local ports.
 - Two checks listed all learned flows at once, and their file was encoded on that goroutine.
 

@@ -2,6 +2,7 @@ package responder
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -221,6 +222,21 @@ func TestDelayedJobAnnouncesNoAddressThatHasLeft(t *testing.T) {
 	require.True(t, f.HasJob())
 	require.NoError(t, f.runJobs())
 	require.Empty(t, f.frames)
+}
+
+func TestFormerVirtualIPIsAnnouncedAfterAnotherTenantHasForgottenMany(t *testing.T) {
+	f, successor := newFixture(), Neighbor{1, virtualIP, remoteMAC + 1}
+	for ip := range entry.IP(maxForgottenCount) {
+		holder := Neighbor{2, 1 + ip, remoteMAC}
+		_, err := f.learnHolder(holder)
+		require.NoError(t, errors.Join(err, f.deleteLearned(getKey(holder))))
+	}
+	f.exchange(t, flow.RequestTunnelARP, encodeARPRequest(Neighbor{1, virtualIP, remoteMAC}, virtualIP))
+	f.deleteRecords(entry.KindAddressCandidate)
+	f.runTicks(t, 1)
+	f.frames = nil
+	require.NoError(t, f.HandleWrite([]NeighborChange{{Neighbor: successor, IsNew: true}}))
+	require.Equal(t, [][]byte{encodeARPRequest(successor, virtualIP)}, f.frames)
 }
 
 func TestShardsHaveEachNetworkOnce(t *testing.T) {

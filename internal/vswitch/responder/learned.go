@@ -88,6 +88,8 @@ func (r *Responder) deleteLearned(key flow.LearnedKey) error {
 	delete(r.learned[key.Network], key)
 	if key.Slot == 0 && len(r.forgottenAges) < maxForgottenCount {
 		r.forgottenAges[key] = 0
+	} else if key.Slot == 0 {
+		r.arrivalAges[key.Network] = 0 // Another tenant may have filled forgottenAges.
 	}
 	return r.target.DeleteLearned(key.NewRule(nil))
 }

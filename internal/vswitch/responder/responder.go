@@ -65,7 +65,8 @@ type Responder struct {
 	placementView *localView
 	// changedNeighbors has, by network, the last change of each address that no job has taken.
 	changedNeighbors map[uint32]map[flow.LearnedKey]NeighborChange
-	// arrivalAges has, by network, the ticks since a port was last migrating to this hypervisor.
+	// arrivalAges has, by network, the ticks since a port was last migrating to this hypervisor, or since
+	// forgottenAges had no room. A guest there may have cached any address.
 	arrivalAges map[uint32]int
 	// hasArrived has the migrations whose guest has sent ARP here, so that the source's deliveries are outdated.
 	hasArrived map[entry.PortMigration]bool
