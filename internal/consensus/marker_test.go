@@ -30,16 +30,17 @@ func (m *testMember) getWALPattern() string {
 
 // isLogFile reports whether path is a file in which a write of the log becomes durable.
 func isLogFile(path string) bool {
-	return filepath.Ext(path) == ".log" || filepath.Base(path) == logstore.MarkerFileName
+	return filepath.Ext(path) == ".log" || strings.HasPrefix(filepath.Base(path), logstore.MarkerFileName)
 }
 
 func useFeatureVersion4(config *Config) { config.IsFeatureVersion5 = func() bool { return false } }
 
-// damageLog flips a bit of text in each copy that the stopped member has: the WAL's, and from feature version 5 the ring's.
+// damageLog flips a bit of text in each copy that the stopped member has: the WAL's, and from feature version 5 those of the ring and its mirror.
 func (m *testMember) damageLog(text string) {
 	flipBit(m.t, m.getWALPattern(), text)
 	if m.config.IsFeatureVersion5 == nil {
 		flipBit(m.t, filepath.Join(m.config.DataDirectory, logDirectoryName, logstore.MarkerFileName), text)
+		flipBit(m.t, filepath.Join(m.config.DataDirectory, logDirectoryName, logstore.MirrorFileName), text)
 	}
 }
 
@@ -177,12 +178,16 @@ func TestTornWriteRecoversUnaided(t *testing.T) {
 	markerPath := filepath.Join(member.config.DataDirectory, logDirectoryName, logstore.MarkerFileName)
 	marker, err := os.ReadFile(markerPath)
 	require.NoError(t, err)
+	mirrorPath := filepath.Join(filepath.Dir(markerPath), logstore.MirrorFileName)
+	mirror, err := os.ReadFile(mirrorPath)
+	require.NoError(t, err)
 	c.propose(member, 1)
 	member.stop()
 
 	// The last write is as a power cut before the end of its sync leaves it.
 	c.acknowledged = c.acknowledged[:20]
 	require.NoError(t, os.WriteFile(markerPath, marker, 0o600))
+	require.NoError(t, os.WriteFile(mirrorPath, mirror, 0o600))
 	flipBit(t, member.getWALPattern(), "command-20-")
 	member.removeRuntimeDirectory()
 	member.start()

@@ -40,7 +40,7 @@ type simulatedDisk struct {
 	spareBuffer    []byte
 }
 
-// isSyncMarker also holds for a marker under its temporary name.
+// isSyncMarker also holds for a marker under its temporary name, and for the ring's mirror.
 func isSyncMarker(path string) bool {
 	return strings.HasPrefix(filepath.Base(path), logstore.MarkerFileName)
 }

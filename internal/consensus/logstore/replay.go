@@ -28,13 +28,14 @@ func appendRecordPayload(buffer, state []byte, batch *pebble.Batch) []byte {
 
 // readRingTail returns the records that follow state, which Pebble has stored together with cursor.
 func readRingTail(fileSystem vfs.FS, directory string, state *schema.DiskState, cursor ringCursor) (*ringTail, error) {
-	data, err := readRing(fileSystem, directory)
-	if err != nil {
+	data, err := readRing(fileSystem, fileSystem.PathJoin(directory, MarkerFileName))
+	mirrorData, mirrorErr := readRing(fileSystem, fileSystem.PathJoin(directory, MirrorFileName))
+	if err := errors.Join(err, mirrorErr); err != nil {
 		return nil, err
 	}
-	image, tail := ringImage{data, cursor.epoch}, &ringTail{state: state}
+	image, mirror, tail := ringImage{data, cursor.epoch}, ringImage{mirrorData, cursor.epoch}, &ringTail{state: state}
 	for position := cursor.position; ; {
-		header, payload, err := image.decodeRecord(position)
+		header, payload, err := decodeMirroredRecord(image, mirror, position)
 		if errors.Is(err, errDamagedRecord) {
 			tail.lostSequence = header.sequence
 			if header.position == 0 {
@@ -52,15 +53,15 @@ func readRingTail(fileSystem vfs.FS, directory string, state *schema.DiskState, 
 		}
 		position += header.countBlocks()
 	}
-	// A disk that has dropped a synced write leaves valid sectors, so only a later record shows it.
-	if syncedSequence := image.findSyncedSequence(); syncedSequence > tail.state.Sequence {
+	// A disk that has dropped both copies of a record leaves valid sectors, so only a later record shows it.
+	if syncedSequence := max(image.findSyncedSequence(), mirror.findSyncedSequence()); syncedSequence > tail.state.Sequence {
 		tail.lostSequence = syncedSequence
 	}
 	return tail, nil
 }
 
-func readRing(fileSystem vfs.FS, directory string) ([]byte, error) {
-	file, err := fileSystem.Open(fileSystem.PathJoin(directory, MarkerFileName))
+func readRing(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, ignoreAbsence(err)
 	}

@@ -110,11 +110,10 @@ func writeMemoryFile(t *testing.T, fileSystem vfs.FS, path string, data []byte) 
 	require.NoError(t, directory.Close())
 }
 
-// cutPower keeps a random share of the unsynced data: by sector in the marker's file, and by block elsewhere.
+// cutPower keeps a random share of the unsynced data: by sector in each copy of the ring, and by block elsewhere.
 func cutPower(t *testing.T, memory *vfs.MemFS, random *rand.Rand) *vfs.MemFS {
 	percent := []int{0, 50, 90, 100}[random.IntN(4)]
 	crashed := memory.CrashClone(vfs.CrashCloneCfg{})
-	synced, written := readMemoryFile(t, crashed, testMarkerPath), readMemoryFile(t, memory, testMarkerPath)
 	// Only the WALs take blocks from the partial clone. Every other file is synced before anything refers to it.
 	names, err := crashed.List(testDirectory)
 	require.NoError(t, ignoreAbsence(err))
@@ -126,13 +125,17 @@ func cutPower(t *testing.T, memory *vfs.MemFS, random *rand.Rand) *vfs.MemFS {
 			}
 		}
 	}
-	if synced != nil {
+	for _, path := range testRingPaths {
+		synced, written := readMemoryFile(t, crashed, path), readMemoryFile(t, memory, path)
+		if synced == nil {
+			continue
+		}
 		for offset := 0; offset < min(len(synced), len(written)); offset += sectorSize {
 			if random.IntN(100) < percent {
 				copy(synced[offset:], written[offset:min(offset+sectorSize, len(written))])
 			}
 		}
-		writeMemoryFile(t, crashed, testMarkerPath, synced)
+		writeMemoryFile(t, crashed, path, synced)
 	}
 	return crashed
 }
@@ -248,10 +251,15 @@ func buildUnflushedStore(t *testing.T) *vfs.MemFS {
 	return crashed
 }
 
-// openDamaged opens a copy of original, in which damage has changed the marker's file. The second Open must agree with the first.
+// openDamaged opens a copy of original, in which damage has changed both copies of the ring. The second Open must agree with the first.
 func openDamaged(t *testing.T, original *vfs.MemFS, damage func(data []byte) []byte) (sequence, syncedSequence uint64) {
+	return openWithDamagedCopies(t, original, damage, damage)
+}
+
+func openWithDamagedCopies(t *testing.T, original *vfs.MemFS, damageRing, damageMirror func(data []byte) []byte) (sequence, syncedSequence uint64) {
 	memory := original.CrashClone(vfs.CrashCloneCfg{})
-	writeMemoryFile(t, memory, testMarkerPath, damage(readMemoryFile(t, memory, testMarkerPath)))
+	writeMemoryFile(t, memory, testMarkerPath, damageRing(readMemoryFile(t, memory, testMarkerPath)))
+	writeMemoryFile(t, memory, testMirrorPath, damageMirror(readMemoryFile(t, memory, testMirrorPath)))
 	w := newTestWriter(t, memory)
 	store, disk, err := openStore(t, memory.CrashClone(vfs.CrashCloneCfg{}), testDirectory)
 	require.NoError(t, err)
@@ -285,6 +293,41 @@ func TestDamageToAnAcknowledgedRecordIsDetected(t *testing.T) {
 			require.EqualValues(t, []int{1, 2, 2, 3, 3}[(offset-ringOffset)/blockSize], sequence, "%s at offset %d", name, offset)
 			require.Greater(t, syncedSequence, sequence, "%s at offset %d passes for a torn write", name, offset)
 		}
+	}
+}
+
+// Release 5 leaves no mirror, or one of an earlier start.
+func TestEachStateOfTheRingAndItsMirror(t *testing.T) {
+	skipUnderShort(t)
+	t.Parallel()
+	const lastOffset = ringOffset + 3*blockSize
+	original, otherStart := buildUnflushedStore(t), readMemoryFile(t, buildUnflushedStore(t), testMirrorPath)
+	keepIntact := func(data []byte) []byte { return data }
+	flipBit := func(data []byte) []byte { data[lastOffset+100] ^= 1; return data }
+	clearFile := func([]byte) []byte { return nil }
+	replaceFile := func([]byte) []byte { return otherStart }
+	_, cursor := readStoredCursor(t, original)
+	dropRecord := func(data []byte) []byte {
+		formatted := make([]byte, ringSize)
+		encodeRecord(formatted, cursor.epoch, recordHeader{}, nil)
+		copy(data[lastOffset:], formatted[lastOffset-ringOffset:])
+		return data
+	}
+	for name, test := range map[string]struct {
+		damageRing, damageMirror func([]byte) []byte
+		expectedSequences        []uint64
+	}{
+		"damaged_ring":                    {flipBit, keepIntact, []uint64{4, 4}},
+		"damaged_mirror":                  {keepIntact, flipBit, []uint64{4, 4}},
+		"empty_mirror":                    {keepIntact, clearFile, []uint64{4, 4}},
+		"mirror_of_another_start":         {keepIntact, replaceFile, []uint64{4, 4}},
+		"damaged_ring_and_empty_mirror":   {flipBit, clearFile, []uint64{3, 4}},
+		"damaged_ring_and_dropped_mirror": {flipBit, dropRecord, []uint64{3, 4}},
+		"dropped_ring_and_damaged_mirror": {dropRecord, flipBit, []uint64{3, 4}},
+		"never_written":                   {dropRecord, dropRecord, []uint64{3, 3}},
+	} {
+		sequence, syncedSequence := openWithDamagedCopies(t, original, test.damageRing, test.damageMirror)
+		require.Equal(t, test.expectedSequences, []uint64{sequence, syncedSequence}, name)
 	}
 }
 
@@ -365,7 +408,7 @@ func TestPowerCutInOpenKeepsTheRingAndItsVerdict(t *testing.T) {
 			require.NoError(t, err)
 			for _, name := range names {
 				path := filepath.Join(testDirectory, name)
-				if data := readMemoryFile(t, crashed, path); name == MarkerFileName {
+				if data := readMemoryFile(t, crashed, path); slices.Contains(testRingPaths, path) {
 					writeMemoryFile(t, crashed, path, bytes.Replace(data, []byte("entry-201-"), []byte("damaged-1-"), 1))
 				} else if isRebuilt && filepath.Ext(name) == ".sst" {
 					data[100] ^= 1

@@ -6,8 +6,8 @@ import (
 	"hash/crc32"
 )
 
-// The ring is the part of the marker's file after its first block. A write is durable once its record there is
-// synced, and Pebble and the marker follow in the background. See journal/one-sync-per-commit.md.
+// The ring is the part of the marker's file after its first block. A write is durable once its record there and in
+// the mirror is synced, and Pebble and the marker follow in the background. See journal/one-sync-per-commit.md.
 //
 // A disk writes a sector entirely or not at all, and every sector of the ring has a checksum from the start. A write
 // that a power cut has torn therefore leaves valid sectors of an earlier record, and only damage leaves an invalid one.

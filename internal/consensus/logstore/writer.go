@@ -11,15 +11,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/platform/durable"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
 
 const (
-	// maxSyncsInFlight is the number of records whose syncs can overlap. Each takes one of descriptorsPerSync in the limit of open files.
+	// maxSyncsInFlight is the number of records whose syncs can overlap. Each takes two of descriptorsPerSync in the limit of open files.
 	maxSyncsInFlight   = 16
 	descriptorsPerSync = 64
 	// A write of more than maxRecordBlocks bypasses the ring. Its transfer outweighs a second sync.
@@ -39,15 +39,15 @@ type WriterConfig struct {
 	IsRingAllowed func() bool
 }
 
-// Writer makes each write durable with one sync of the ring, which does not wait for the syncs before it.
-// A write that cannot use the ring takes the two syncs of Store.Write, and the next one waits for those.
+// Writer makes each write durable with concurrent syncs of the ring and its mirror, which do not wait for the syncs before them.
+// A write that cannot use the ring takes the two consecutive syncs of Store.Write, and the next one waits for those.
 type Writer struct {
 	WriterConfig
 	store *Store
 	epoch uint64
-	// files has one descriptor for each worker. Linux reports a failed writeback once to each descriptor,
+	// files has its own descriptors for each worker. Linux reports a failed writeback once to each descriptor,
 	// so with a shared one, a sync could succeed after another sync has taken its error.
-	files []vfs.File
+	files []ringFile
 	// turn is held by the worker that takes and submits writes. It carries a channel that is closed once all
 	// earlier writes are complete. It also guards Store.Write, sequence and the two buffers.
 	turn            chan chan struct{}
@@ -74,36 +74,38 @@ func (s *Store) NewWriter(config WriterConfig) (*Writer, error) {
 	completed := make(chan struct{})
 	close(completed)
 	w.turn <- completed
-	if err := w.formatRing(); err != nil {
-		return nil, fmt.Errorf("format the ring in %s: %w", s.marker.path, err)
-	}
+	directory := s.options.FileSystem.PathDir(s.marker.path)
 	var descriptors syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
 		return nil, fmt.Errorf("read the limit of open files: %w", err)
 	}
 	for range min(maxSyncsInFlight, max(1, descriptors.Cur/descriptorsPerSync)) {
-		file, err := s.options.FileSystem.OpenReadWrite(s.marker.path, vfs.WriteCategoryUnspecified)
+		file, err := openRingFile(s.options.FileSystem, directory)
 		if err != nil {
 			return nil, err
 		}
-		w.files, s.ringFiles = append(w.files, file), append(s.ringFiles, file)
+		w.files, s.ringFiles = append(w.files, file), append(s.ringFiles, file.File, file.mirror)
+	}
+	if err := w.formatRing(directory); err != nil {
+		return nil, fmt.Errorf("format the ring in %s: %w", directory, err)
 	}
 	return w, nil
 }
 
 // formatRing also allocates the ring's blocks, so that the sync of a record commits no metadata.
-func (w *Writer) formatRing() error {
-	blocks, file := make([]byte, ringSize), w.store.marker.file
+func (w *Writer) formatRing(directory string) error {
+	blocks, file := make([]byte, ringSize), w.files[0]
 	encodeRecord(blocks, w.epoch, recordHeader{}, nil)
-	if _, err := file.WriteAt(blocks, ringOffset); err != nil {
+	if err := file.writeCopies(blocks, 0); err != nil {
 		return err
 	}
-	if err := file.SyncData(); err != nil {
+	if err := file.syncCopies(); err != nil {
 		return err
 	}
 	// The page cache keeps a large write in large folios, and writes back one record of a folio at a time.
-	dropCachedPages(file)
-	return nil
+	dropCachedPages(file.File)
+	dropCachedPages(file.mirror)
+	return durable.SyncDirectory(w.store.options.FileSystem, directory)
 }
 
 // Run stores writes until ctx is done or one fails. Options.OnFailure receives the error, and the store can then only be closed.
@@ -141,7 +143,7 @@ func repeatStep(ctx context.Context, runStep func() error) (err error) {
 }
 
 // storeNextWrites keeps the turn after a failed submission, and never closes completed after any failure, so no later write completes.
-func (w *Writer) storeNextWrites(ctx context.Context, file vfs.File) error {
+func (w *Writer) storeNextWrites(ctx context.Context, file ringFile) error {
 	var previousCompleted chan struct{}
 	select {
 	case previousCompleted = <-w.turn:
@@ -160,7 +162,7 @@ func (w *Writer) storeNextWrites(ctx context.Context, file vfs.File) error {
 	completed := make(chan struct{})
 	w.turn <- completed
 	if needsSync {
-		if err := file.SyncData(); err != nil {
+		if err := file.syncCopies(); err != nil {
 			return err
 		}
 	}
@@ -178,7 +180,7 @@ func (w *Writer) storeNextWrites(ctx context.Context, file vfs.File) error {
 }
 
 // submitWrites passes writes to Pebble. It returns true if they are durable only after a sync of file.
-func (w *Writer) submitWrites(writes []*replica.Write, file vfs.File) (needsSync bool, err error) {
+func (w *Writer) submitWrites(writes []*replica.Write, file ringFile) (needsSync bool, err error) {
 	store, state := w.store, writes[len(writes)-1].State
 	batch, err := store.buildBatch(writes)
 	if err != nil {
@@ -217,7 +219,7 @@ func (w *Writer) submitWrites(writes []*replica.Write, file vfs.File) (needsSync
 	return true, batch.Close()
 }
 
-func (w *Writer) writeRecord(file vfs.File, header recordHeader) error {
+func (w *Writer) writeRecord(file ringFile, header recordHeader) error {
 	size := int(header.countBlocks() * blockSize)
 	if cap(w.blocks) < size {
 		w.blocks = make([]byte, size)
@@ -225,8 +227,8 @@ func (w *Writer) writeRecord(file vfs.File, header recordHeader) error {
 	blocks := w.blocks[:size]
 	encodeRecord(blocks, w.epoch, header, w.payload)
 	for offset := int64(header.position % ringBlockCount * blockSize); len(blocks) > 0; offset = 0 {
-		count, err := file.WriteAt(blocks[:min(int64(len(blocks)), ringSize-offset)], ringOffset+offset)
-		if err != nil {
+		count := min(int64(len(blocks)), ringSize-offset)
+		if err := file.writeCopies(blocks[:count], offset); err != nil {
 			return err
 		}
 		blocks = blocks[count:]

@@ -2,7 +2,6 @@ package logstore
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
@@ -15,12 +14,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 const testDirectory = "/data/log"
 
-var testMarkerPath = filepath.Join(testDirectory, MarkerFileName)
+var (
+	testMarkerPath = filepath.Join(testDirectory, MarkerFileName)
+	testMirrorPath = filepath.Join(testDirectory, MirrorFileName)
+	testRingPaths  = []string{testMarkerPath, testMirrorPath}
+)
 
 // testWriter is a store with a Writer that takes one write at a time.
 type testWriter struct {
@@ -94,20 +96,33 @@ func isSync(operation errorfs.Op) bool {
 	return operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
 }
 
-func TestWriteTakesOneSync(t *testing.T) {
-	var syncCount atomic.Int32
+// Each sync of a write is held until the other has begun, and the write must await the one that returns last.
+func TestWriteTakesTwoConcurrentSyncs(t *testing.T) {
+	var isHeld atomic.Bool
+	syncs := map[string]chan chan error{testMarkerPath: make(chan chan error), testMirrorPath: make(chan chan error)}
 	w := newTestWriter(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isSync(operation) {
-			syncCount.Add(1)
+		if !isHeld.Load() || !isSync(operation) {
+			return nil
 		}
-		return nil
+		result := make(chan error)
+		syncs[operation.Path] <- result // The sync of another file blocks.
+		return <-result
 	})))
 	w.storeWithoutFlush(buildWrite(0, 1, 1, 1))
-	syncCount.Store(0)
+	isHeld.Store(true)
 	for index := uint64(2); index <= 101; index++ {
-		w.storeWithoutFlush(buildWrite(0, index, index, 1))
+		stepErrors := make(chan error, 1)
+		go func() { stepErrors <- w.storeNextWrites(t.Context(), w.files[0]) }()
+		w.submitted <- buildWrite(0, index, index, 1)
+		results := []chan error{receiveWithTimeout(t, syncs[testMarkerPath]), receiveWithTimeout(t, syncs[testMirrorPath])}
+		results[index%2] <- nil
+		time.Sleep(time.Millisecond)
+		require.Empty(t, w.completed)
+		results[1-index%2] <- nil
+		require.NoError(t, receiveWithTimeout(t, stepErrors))
+		require.Equal(t, index, <-w.completed)
 	}
-	require.EqualValues(t, 100, syncCount.Load())
+	isHeld.Store(false)
 	require.NoError(t, w.store.Close())
 }
 
@@ -157,10 +172,12 @@ func TestNoWriteCompletesAfterAFailedSync(t *testing.T) {
 
 func TestIOErrorStopsTheWriter(t *testing.T) {
 	for name, isAffected := range map[string]func(errorfs.Op) bool{
-		"ring_write": func(o errorfs.Op) bool { return o.Path == testMarkerPath && o.Kind == errorfs.OpFileWriteAt },
-		"ring_sync":  func(o errorfs.Op) bool { return o.Path == testMarkerPath && isSync(o) },
-		"WAL_write":  func(o errorfs.Op) bool { return filepath.Ext(o.Path) == ".log" && o.Kind == errorfs.OpFileWrite },
-		"WAL_sync":   func(o errorfs.Op) bool { return filepath.Ext(o.Path) == ".log" && isSync(o) },
+		"ring_write":   func(o errorfs.Op) bool { return o.Path == testMarkerPath && o.Kind == errorfs.OpFileWriteAt },
+		"ring_sync":    func(o errorfs.Op) bool { return o.Path == testMarkerPath && isSync(o) },
+		"mirror_write": func(o errorfs.Op) bool { return o.Path == testMirrorPath && o.Kind == errorfs.OpFileWriteAt },
+		"mirror_sync":  func(o errorfs.Op) bool { return o.Path == testMirrorPath && isSync(o) },
+		"WAL_write":    func(o errorfs.Op) bool { return filepath.Ext(o.Path) == ".log" && o.Kind == errorfs.OpFileWrite },
+		"WAL_sync":     func(o errorfs.Op) bool { return filepath.Ext(o.Path) == ".log" && isSync(o) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -204,14 +221,19 @@ func TestPebbleAndTheMarkerFollowTheRing(t *testing.T) {
 
 // readPebbleState returns what a release without the ring finds.
 func readPebbleState(t *testing.T, fileSystem vfs.FS) (sequence uint64, isRefused bool) {
+	sequence, cursor := readStoredCursor(t, fileSystem)
+	return sequence, cursor != nil
+}
+
+func readStoredCursor(t *testing.T, fileSystem vfs.FS) (sequence uint64, cursor *ringCursor) {
 	store, err := openPebble(testDirectory, Options{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) }}, true)
 	require.NoError(t, err)
 	defer store.Close()
 	disk, err := store.load(store.ReadEntries)
 	require.NoError(t, err)
-	_, cursor, err := store.readValue(stateKey)
+	_, cursor, err = store.readValue(stateKey)
 	require.NoError(t, err)
-	return disk.State.Sequence, cursor != nil
+	return disk.State.Sequence, cursor
 }
 
 func TestEarlierReleaseReadsEveryWriteOrIsRefused(t *testing.T) {
@@ -260,24 +282,23 @@ func TestOverlappingWritesSurviveAPowerCut(t *testing.T) {
 	require.NoError(t, store.Close())
 }
 
-// The sectors that the dropped write should have replaced are valid, so they equal those after a write that never began.
+// The disk drops everything that one sync has confirmed. That file then equals one whose write never began.
 func TestDroppedLastWriteIsNoticedAfterAPowerCut(t *testing.T) {
-	knownbug.ExpectFailure(t, "the log counts as intact", func(t *testing.T) {
-		memory := vfs.NewCrashableMem()
-		w := newTestWriter(t, memory)
-		w.storeWithoutFlush(buildWrite(0, 1, 1, 1), buildWrite(0, 2, 2, 1))
-		offset, previous := ringOffset+int64(w.store.cursor.position%ringBlockCount*blockSize), make([]byte, blockSize)
-		_, err := w.files[0].ReadAt(previous, offset)
-		require.NoError(t, err)
-		w.storeWithoutFlush(buildWrite(0, 3, 3, 1))
-		_, err = w.files[0].WriteAt(previous, offset)
-		require.NoError(t, errors.Join(err, w.files[0].SyncData()))
-		crashed := memory.CrashClone(vfs.CrashCloneCfg{})
-		require.NoError(t, w.store.Close())
+	for _, path := range testRingPaths {
+		for _, size := range []int{100, 3 * blockSize} {
+			memory := vfs.NewCrashableMem()
+			w := newTestWriter(t, memory)
+			w.storeWithoutFlush(buildLargeWrite(1, 100), buildLargeWrite(2, 100))
+			previous := readMemoryFile(t, memory, path)
+			w.storeWithoutFlush(buildLargeWrite(3, size))
+			crashed := memory.CrashClone(vfs.CrashCloneCfg{})
+			require.NoError(t, w.store.Close())
+			writeMemoryFile(t, crashed, path, previous)
 
-		store, disk, err := openStore(t, crashed, testDirectory)
-		require.NoError(t, err)
-		require.NoError(t, store.Close())
-		require.GreaterOrEqual(t, max(disk.State.Sequence, disk.SyncedSequence), uint64(3), "the log counts as intact without its last confirmed write")
-	})
+			store, disk, err := openStore(t, crashed, testDirectory)
+			require.NoError(t, err)
+			require.NoError(t, store.Close())
+			require.Equal(t, []uint64{3, 3}, []uint64{disk.State.LastIndex, disk.SyncedSequence}, "the write that %s has dropped is lost", path)
+		}
+	}
 }

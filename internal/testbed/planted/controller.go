@@ -37,7 +37,7 @@ func (d Defect) isInController() bool {
 func ConfigureDisk(defect Defect, disk *cluster.DiskOptions) {
 	if defect == UnsyncedLog {
 		disk.IgnoresSync = func(path string) bool {
-			return filepath.Ext(path) == ".log" || filepath.Base(path) == logstore.MarkerFileName
+			return filepath.Ext(path) == ".log" || slices.Contains([]string{logstore.MarkerFileName, logstore.MirrorFileName}, filepath.Base(path))
 		}
 	}
 }
