@@ -10,7 +10,6 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore/logstoretest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
@@ -132,23 +131,28 @@ func TestDamagedMarkerDoesNotHideADamagedLogTail(t *testing.T) {
 }
 
 func TestLossOfBothMarkerFilesDoesNotHideADamagedLogTail(t *testing.T) {
-	knownbug.ExpectFailure(t, "it has resumed without its last write", func(t *testing.T) {
-		c := startTestCluster(t, 1, useFeatureVersion4)
-		member := c.members[0]
-		c.propose(member, 20)
-		member.stop()
-		member.removeRuntimeDirectory()
-		for _, name := range []string{logstore.MarkerFileName, logstore.MarkerFlagFileName} {
-			require.NoError(t, os.Remove(filepath.Join(member.config.DataDirectory, logDirectoryName, name)))
-		}
-		flipBit(t, member.getWALPattern(), "command-19-")
-		member.start()
-		waitUntil(t, "the controller waits for an operator", func() bool {
-			_, err := member.WaitForRead(t.Context())
-			require.Error(t, err, "it has resumed without its last write")
-			return strings.Contains(member.GetStatus().Detail, "sync marker is damaged")
+	if virtualtime.Delegate(t) {
+		return
+	}
+	for name, configure := range map[string]func(*Config){"feature_version_4": useFeatureVersion4, "feature_version_5": nil} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 1, configure)
+			member := c.members[0]
+			c.propose(member, 20)
+			member.stop()
+			member.removeRuntimeDirectory()
+			for _, name := range []string{logstore.MarkerFileName, logstore.MirrorFileName, logstore.MarkerFlagFileName} {
+				require.NoError(t, os.Remove(filepath.Join(member.config.DataDirectory, logDirectoryName, name)))
+			}
+			flipBit(t, member.getWALPattern(), "command-19-")
+			member.start()
+			waitUntil(t, "the controller waits for an operator", func() bool {
+				_, err := member.WaitForRead(t.Context())
+				require.Error(t, err, "it has resumed without its last write")
+				return strings.Contains(member.GetStatus().Detail, "sync marker is damaged")
+			})
 		})
-	})
+	}
 }
 
 func TestDamagedLogTailDoesNotCountForResume(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,13 @@ func waitForFileClock(t *testing.T) {
 	}, time.Minute, 5*time.Millisecond)
 }
 
-// removeMarker leaves the files of an earlier release.
+// closeWithoutMarker leaves the files of an earlier release.
+func closeWithoutMarker(t *testing.T, store *Store, directory string) {
+	require.NoError(t, store.db.Delete(markerRequirementKey, pebble.Sync))
+	require.NoError(t, store.Close())
+	removeMarker(t, directory)
+}
+
 func removeMarker(t *testing.T, directory string) {
 	for _, name := range []string{MarkerFileName, MarkerFlagFileName} {
 		require.NoError(t, os.Remove(filepath.Join(directory, name)))
@@ -44,8 +51,7 @@ func writeWithoutMarker(t *testing.T, directory string, index uint64) {
 	write := buildWrite(store.compactedIndex, index, index, 1)
 	write.Entries[0].Data = schema.NewCommandEntry(schema.EntryHeader{UnixNano: time.Now().UnixNano()}, []byte("command")).Data
 	require.NoError(t, store.Write(write))
-	require.NoError(t, store.Close())
-	removeMarker(t, directory)
+	closeWithoutMarker(t, store, directory)
 	waitForFileClock(t)
 }
 
@@ -53,8 +59,7 @@ func writeWithoutMarker(t *testing.T, directory string, index uint64) {
 func startWithoutMarker(t *testing.T, directory string) {
 	store, _, err := openStore(t, vfs.Default, directory)
 	require.NoError(t, err)
-	require.NoError(t, store.Close())
-	removeMarker(t, directory)
+	closeWithoutMarker(t, store, directory)
 }
 
 // copyAndWait returns a copy without modification times, once a write to it would count as a rewrite.

@@ -131,9 +131,6 @@ func openMarker(directory string, options Options, content markerContent) (*sync
 	if err == nil {
 		err = durable.SyncDirectory(options.FileSystem, directory)
 	}
-	if err == nil {
-		err = createMarkerFlag(options.FileSystem, directory)
-	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -148,10 +145,14 @@ func storeMarker(directory string, options Options, content markerContent) error
 	return marker.file.Close()
 }
 
-// createMarkerFlag requires that the name of the marker is durable.
-func createMarkerFlag(fileSystem vfs.FS, directory string) error {
+// createFlag first syncs the content of m, which may replace a provisional marker.
+func (m *syncMarker) createFlag(fileSystem vfs.FS) error {
+	directory := fileSystem.PathDir(m.path)
 	path := fileSystem.PathJoin(directory, MarkerFlagFileName)
 	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := m.store(m.sequence); err != nil {
 		return err
 	}
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)

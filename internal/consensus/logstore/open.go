@@ -60,9 +60,8 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 		}
 	}
 	if marker == (markerContent{}) && !times.hasKeptTimes && times.hasStartedSinceCopy() {
-		// Inspecting truncates LOCK, which erases that evidence. Every log that has a state has synced write 1.
-		marker.sequence = 1
-		if err := storeMarker(directory, options, marker); err != nil {
+		// Inspecting truncates LOCK, which erases that evidence.
+		if err := storeMarker(directory, options, markerContent{sequence: provisionalSequence}); err != nil {
 			return nil, replica.Disk{}, err
 		}
 	}
@@ -71,12 +70,18 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 		return nil, replica.Disk{}, err
 	}
 	disk := content.disk
-	marker.sequence = content.tail.getSyncedSequence(marker.sequence)
-	marker.isCopy = marker.isCopy || times.isCopy(disk.LastCommandAt)
+	isCopy := marker.isCopy || times.isCopy(disk.LastCommandAt) // A rebuild may have replaced the marker.
+	if marker, err = content.readEffectiveMarker(options.FileSystem, directory); err != nil {
+		return nil, replica.Disk{}, err
+	}
+	marker.isCopy = marker.isCopy || isCopy
 	// The verdict is stored first, because the next WAL changes what the file times show.
 	openedMarker, err := openMarker(directory, options, marker)
 	if err != nil {
 		return nil, replica.Disk{}, err
+	}
+	if err := openedMarker.createFlag(options.FileSystem); err != nil {
+		return nil, replica.Disk{}, errors.Join(err, openedMarker.file.Close())
 	}
 	store, err := openForWriting(directory, options, disk.State.Sequence == 0)
 	if err != nil {
@@ -89,6 +94,12 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 	}
 	if marker.sequence != 0 && marker.sequence < disk.State.Sequence { // Pebble has synced all of disk by now.
 		if err := openedMarker.store(disk.State.Sequence); err != nil {
+			return nil, replica.Disk{}, errors.Join(fmt.Errorf("%w: %w", ErrOpenAbandoned, err), store.Close(), openedMarker.file.Close())
+		}
+	}
+	// A new log gets the key with its first write, because a table without a state counts as damage.
+	if !content.requiresMarker && disk.State.Sequence > 0 {
+		if err := store.flushMarkerRequirement(); err != nil {
 			return nil, replica.Disk{}, errors.Join(fmt.Errorf("%w: %w", ErrOpenAbandoned, err), store.Close(), openedMarker.file.Close())
 		}
 	}
@@ -123,6 +134,8 @@ func checkUnlocked(fileSystem vfs.FS, directory string) error {
 type storeContent struct {
 	disk replica.Disk
 	tail *ringTail
+	// requiresMarker is set if Pebble has markerRequirementKey.
+	requiresMarker bool
 }
 
 // inspect loads the store in read-only mode, in which no flush or compaction
@@ -168,7 +181,7 @@ func inspect(directory string, options Options) (storeContent, error) {
 	if err == nil && disk.State.Sequence == 0 {
 		err = CheckAbsence(options.FileSystem, directory, "the member's state", ".sst")
 	}
-	content := storeContent{disk, tail}
+	content := storeContent{disk, tail, store.readMarkerRequirement()}
 	if err != nil {
 		return content, errors.Join(err, store.Close())
 	}

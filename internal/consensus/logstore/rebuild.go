@@ -22,7 +22,7 @@ func rebuild(damaged *Store, content storeContent, directory string, options Opt
 	fileSystem := options.FileSystem
 	err := errors.Join(copyContent(damaged, content.disk, directory+rebuiltSuffix, options), damaged.Close())
 	if err == nil {
-		err = copyMarker(content.tail, directory, options)
+		err = copyMarker(content, directory, options)
 	}
 	if err != nil {
 		return fmt.Errorf("rebuild the log, which has %v: %w", damage, err) //nolint:errorlint // The live content is not corrupt.
@@ -36,9 +36,8 @@ func rebuild(damaged *Store, content storeContent, directory string, options Opt
 }
 
 // copyMarker gives the copy of the store in directory its evidence of a loss or a copy, which a crash before the end of Open must not erase.
-func copyMarker(tail *ringTail, directory string, options Options) error {
-	marker, err := readMarker(options.FileSystem, directory)
-	marker.sequence = tail.getSyncedSequence(marker.sequence)
+func copyMarker(content storeContent, directory string, options Options) error {
+	marker, err := content.readEffectiveMarker(options.FileSystem, directory)
 	if err != nil || marker.sequence == 0 {
 		return err
 	}

@@ -225,7 +225,13 @@ func (s *Store) commitBatch(batch *pebble.Batch, state *schema.DiskState) error 
 	if err := setState(batch, schema.MustMarshal(state), s.cursor); err != nil {
 		return err
 	}
-	if err := s.syncBatch(batch); err != nil || s.marker == nil {
+	if s.marker == nil {
+		return s.syncBatch(batch)
+	}
+	if err := setMarkerRequirement(batch); err != nil {
+		return err
+	}
+	if err := s.syncBatch(batch); err != nil {
 		return err
 	}
 	return s.marker.update(state)
@@ -247,10 +253,14 @@ func (s *Store) syncBatch(batch *pebble.Batch) error {
 	return batch.Close()
 }
 
-// applyBatchDuringOpen is applyBatch, but returns at the first failure. A failed rotation of the WAL blocks forever, and no timeout covers Open.
 func (s *Store) applyBatchDuringOpen(batch *pebble.Batch, options *pebble.WriteOptions) error {
+	return s.runDuringOpen(func() error { return s.applyBatch(batch, options) })
+}
+
+// runDuringOpen calls operation, but returns at the first failure. A failed rotation of the WAL blocks forever, and no timeout covers Open.
+func (s *Store) runDuringOpen(operation func() error) error {
 	applied := make(chan error, 1)
-	go func() { applied <- s.applyBatch(batch, options) }()
+	go func() { applied <- operation() }()
 	select {
 	case err := <-applied:
 		return err
@@ -320,7 +330,7 @@ func (s *Store) Close() error {
 				err = errors.Join(err, file.Close())
 			}
 		}
-		// Pebble panics if it is closed before a batch that applyBatchDuringOpen has abandoned reaches it.
+		// Pebble panics if it is closed before a batch that runDuringOpen has abandoned reaches it.
 		s.applyMutex.Lock()
 		s.applyMutex.Unlock() //nolint:staticcheck // It only waits for that batch.
 		closed <- errors.Join(s.db.Close(), err)
