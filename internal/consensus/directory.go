@@ -102,6 +102,9 @@ func (d *dataDirectory) load() (err error) {
 	} else if d.disk.State.Sequence == 0 {
 		err = logstore.CheckAbsence(fileSystem, checkpointDirectory, "the log", ".checkpoint")
 	}
+	if err == nil && d.disk.SyncedSequence <= d.disk.State.Sequence {
+		err = d.checkpoints.ResolveTentative(d.disk.State.CheckpointIndex)
+	}
 	if err != nil {
 		return errors.Join(err, d.log.Close())
 	}

@@ -48,6 +48,9 @@ func (d *dataDirectory) skipIndexes(write *replica.Write, machine SkippingMachin
 	payload, release := machine.Checkpoint()
 	defer release()
 	// The checkpoint means nothing without the write.
+	if err := d.checkpoints.MarkTentative(header.Index); err != nil {
+		return fmt.Errorf("mark checkpoint %d as tentative: %w", header.Index, err)
+	}
 	if _, err := d.checkpoints.Write(context.Background(), header, payload); err != nil {
 		return fmt.Errorf("write checkpoint %d: %w", header.Index, err)
 	}
