@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -196,6 +197,69 @@ func TestTornWriteRecoversUnaided(t *testing.T) {
 	member.removeRuntimeDirectory()
 	member.start()
 	c.checkConvergence()
+}
+
+// saveForOverwrite returns a function that writes the present content of path into its existing files, as cp and rsync --inplace do.
+func saveForOverwrite(t *testing.T, path string, deletesOtherFiles bool) (restore func()) {
+	saved := t.TempDir()
+	require.NoError(t, os.CopyFS(saved, os.DirFS(path)))
+	return func() {
+		for _, directory := range []string{logDirectoryName, checkpointDirectoryName} {
+			existing, err := os.ReadDir(filepath.Join(path, directory))
+			require.NoError(t, err)
+			for _, file := range existing {
+				if _, err := os.Stat(filepath.Join(saved, directory, file.Name())); err != nil && deletesOtherFiles {
+					require.NoError(t, os.Remove(filepath.Join(path, directory, file.Name())))
+				}
+			}
+			files, err := os.ReadDir(filepath.Join(saved, directory))
+			require.NoError(t, err)
+			for _, file := range files {
+				content, err := os.ReadFile(filepath.Join(saved, directory, file.Name()))
+				require.NoError(t, err)
+				require.NoError(t, os.WriteFile(filepath.Join(path, directory, file.Name()), content, 0o600))
+			}
+		}
+	}
+}
+
+func TestCopyOverTheExistingFilesOfAFormerSingleVoterDoesNotFork(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	for name, test := range map[string]struct{ isRunning, deletesOtherFiles bool }{
+		"stopped_with_deletion": {false, true}, "running_with_deletion": {true, true}, "running": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 1, nil)
+			first := c.members[0]
+			c.propose(first, 1)
+			time.Sleep(time.Second) // No file changes during the copy.
+			if !test.isRunning {
+				first.stop()
+			}
+			restoreOldDisk := saveForOverwrite(t, first.config.DataDirectory, test.deletesOtherFiles)
+			if !test.isRunning {
+				first.start()
+			}
+			added := c.newMember()
+			added.start()
+			c.propose(first, 1)
+			require.NoError(t, first.AddMember(t.Context(), added.describe(true)))
+			c.waitForVoters(c.members...)
+			c.propose(first, 5)
+			stopMembers(c.members...)
+
+			restoreOldDisk()
+			for range 2 { // The second start shows that the first has not made the copy an original.
+				first.stop()
+				first.removeRuntimeDirectory()
+				first.start()
+				first.waitForDetail("is a copy")
+				requireRefusals(t, first)
+			}
+		})
+	}
 }
 
 func TestCopyOfAFormerSingleVoterDoesNotFork(t *testing.T) {

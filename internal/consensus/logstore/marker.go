@@ -31,7 +31,7 @@ type markerContent struct {
 	sequence uint64
 	// identity is that of the marker's file when the disk was last proven.
 	identity uint64
-	// isCopy is set if the file had another identity when it was read, or by fileTimes if there is no marker.
+	// isCopy is set if the file or a generation file had another identity when it was read, or by fileTimes if there is no marker.
 	isCopy bool
 }
 
@@ -104,6 +104,11 @@ func readMarker(fileSystem vfs.FS, directory string) (content markerContent, err
 	identity, err := readFileIdentity(fileSystem, path)
 	content.sequence, content.identity = binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:])
 	content.isCopy = content.identity != identity
+	if err == nil && !content.isCopy {
+		if content.isCopy, err = hasCopiedGeneration(fileSystem, directory, identity); content.isCopy {
+			content.identity = 0 // The marker keeps the verdict once it is written.
+		}
+	}
 	return content, err
 }
 
@@ -122,7 +127,7 @@ func openMarker(directory string, options Options, content markerContent) (*sync
 	}
 	m := &syncMarker{markerContent: content, path: path, file: file}
 	m.fileIdentity, err = readFileIdentity(options.FileSystem, openedPath)
-	if err == nil && (openedPath != path || content.sequence == 0) {
+	if err == nil && (openedPath != path || content.sequence == 0 || content.isCopy) {
 		err = errors.Join(m.write(), file.Sync())
 	}
 	if err == nil && openedPath != path {

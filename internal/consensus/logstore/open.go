@@ -80,7 +80,7 @@ func Open(directory string, options Options) (*Store, replica.Disk, error) {
 	if err != nil {
 		return nil, replica.Disk{}, err
 	}
-	if err := openedMarker.createFlag(options.FileSystem); err != nil {
+	if err := errors.Join(openedMarker.createFlag(options.FileSystem), openedMarker.replaceGeneration(options.FileSystem)); err != nil {
 		return nil, replica.Disk{}, errors.Join(err, openedMarker.file.Close())
 	}
 	store, err := openForWriting(directory, options, disk.State.Sequence == 0)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -60,6 +61,8 @@ type Writer struct {
 	applied                         atomic.Pointer[appliedPosition]
 	flushedPosition, syncedSequence atomic.Uint64
 	hasRecords, needsSpace          chan struct{}
+	// hasNewMembership is signaled once a membership is durable.
+	hasNewMembership chan struct{}
 }
 
 type appliedPosition struct{ sequence, position uint64 }
@@ -69,7 +72,7 @@ func (s *Store) NewWriter(config WriterConfig) (*Writer, error) {
 	w := &Writer{
 		WriterConfig: config, store: s, epoch: rand.Uint64(),
 		turn: make(chan chan struct{}, 1), flushSlot: make(chan struct{}, 1),
-		hasRecords: make(chan struct{}, 1), needsSpace: make(chan struct{}, 1),
+		hasRecords: make(chan struct{}, 1), needsSpace: make(chan struct{}, 1), hasNewMembership: make(chan struct{}, 1),
 	}
 	completed := make(chan struct{})
 	close(completed)
@@ -126,6 +129,7 @@ func (w *Writer) Run(ctx context.Context) {
 		startWorker(func() error { return w.storeNextWrites(ctx, file) })
 	}
 	startWorker(func() error { return w.flushWhenDue(ctx) })
+	startWorker(func() error { return w.replaceGenerationWhenDue(ctx) })
 	workers.Wait()
 }
 
@@ -172,6 +176,9 @@ func (w *Writer) storeNextWrites(ctx context.Context, file ringFile) error {
 		return nil
 	}
 	w.syncedSequence.Store(writes[len(writes)-1].State.Sequence)
+	if slices.ContainsFunc(writes, func(write *replica.Write) bool { return write.Membership != nil }) {
+		wait.Signal(w.hasNewMembership)
+	}
 	if err := w.CompleteWrites(writes, time.Since(startedAt)); err != nil {
 		return err
 	}
@@ -251,6 +258,15 @@ func (w *Writer) bypassRing(batch *pebble.Batch, state *schema.DiskState) error 
 	w.applied.Store(&appliedPosition{state.Sequence, store.cursor.position})
 	w.flushedPosition.Store(store.cursor.position)
 	return nil
+}
+
+func (w *Writer) replaceGenerationWhenDue(ctx context.Context) error {
+	select {
+	case <-w.hasNewMembership:
+		return w.store.marker.replaceGeneration(w.store.options.FileSystem)
+	case <-ctx.Done():
+		return nil
+	}
 }
 
 func (w *Writer) flushWhenDue(ctx context.Context) error {
