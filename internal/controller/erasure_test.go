@@ -15,7 +15,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
-	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
@@ -79,26 +78,26 @@ func TestEarlierClientErasesNoField(t *testing.T) {
 }
 
 func TestConcurrentPutOfAnEarlierClientErasesNoFieldBeforeTheRaise(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "the field was erased", func(t *testing.T) {
-		f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion3})
-		earlier := f.dialWithoutSchemaVersion(f.Controllers[0])
-		for index := range 200 {
-			plain := putHypervisor(index)
-			labeled := plain.CloneVT()
-			labeled.GetPut().GetHypervisor().Labels = map[string]string{"rack": "7"}
-			var puts sync.WaitGroup
-			for range 4 {
-				puts.Go(func() { _ = getCallError(f, earlier.Apply, client.NewApplyRequest(plain)) }) // A rejection is correct.
-			}
-			f.apply(labeled)
-			puts.Wait()
-			stored := mustCall(f, earlier.Get, &holdfastv1.GetRequest{Kind: "hypervisor", Id: plain.GetPut().GetID()}).Resource
-			require.NotEmpty(t, stored.GetLabels(), "the field was erased")
+	if virtualtime.Delegate(t) {
+		return
+	}
+	f := startFixture(t, cluster.Options{VoterCount: 1, FeatureVersion: intent.FeatureVersion3})
+	earlier := f.dialWithoutSchemaVersion(f.Controllers[0])
+	for index := range 200 {
+		plain := putHypervisor(index)
+		labeled := plain.CloneVT()
+		labeled.GetPut().GetHypervisor().Labels = map[string]string{"rack": "7"}
+		var puts sync.WaitGroup
+		for range 4 {
+			puts.Go(func() { _ = getCallError(f, earlier.Apply, client.NewApplyRequest(plain)) }) // A rejection is correct.
 		}
-	})
+		f.apply(labeled)
+		puts.Wait()
+		stored := mustCall(f, earlier.Get, &holdfastv1.GetRequest{Kind: "hypervisor", Id: plain.GetPut().GetID()}).Resource
+		require.NotEmpty(t, stored.GetLabels(), "the field was erased")
+	}
 }
 
-// The check of such a put begins with a read, whose failure must be a refusal too.
 func TestPutOfAnEarlierClientIsRefusedWithoutAMajorityBeforeTheRaise(t *testing.T) {
 	if virtualtime.Delegate(t) {
 		return

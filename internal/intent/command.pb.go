@@ -109,7 +109,7 @@ type Command struct {
 	// Feature version 4, for a transaction without issued_at. From this elapsed log time on, the
 	// outcome of another attempt may have been evicted, so this one is not executed.
 	ExpiresAtMs int64 `protobuf:"varint,7,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	// Feature version 4. If set, the transaction fails if a put would erase a field of a later schema version.
+	// From release 4, at every feature version. If set, the transaction fails if a put would erase a field of a later schema version.
 	SchemaVersion uint32 `protobuf:"varint,20,opt,name=schema_version,json=schemaVersion,proto3" json:"schema_version,omitempty"`
 	// Feature version 5. It has no effect on the intent.
 	Audit         *Audit `protobuf:"bytes,8,opt,name=audit,proto3" json:"audit,omitempty"`

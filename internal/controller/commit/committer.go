@@ -45,8 +45,6 @@ type Transaction struct {
 	needsPreflight bool
 	// blocker, unless it is nil, makes startTransactions call startAfterBlocker.
 	blocker <-chan struct{}
-	// erasureCheck, unless it selects no put, makes startTransactions call startAfterErasureCheck.
-	erasureCheck ErasureCheck
 	// unsupported is zero unless command is its marker.
 	unsupported unsupportedFieldError
 	// audit, unless it is nil, is added to command when that is first proposed.

@@ -216,8 +216,6 @@ func (p *Pipeline) startTransactions(transactions ...*Transaction) {
 			go p.startAfterAuthorization(transaction)
 		case transaction.blocker != nil:
 			go p.startAfterBlocker(transaction)
-		case len(transaction.erasureCheck.indexes) > 0:
-			go p.startAfterErasureCheck(transaction)
 		case transaction.needsPreflight:
 			go p.startAfterPreflight(transaction)
 		case transaction.isLarge():
