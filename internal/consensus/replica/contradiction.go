@@ -74,35 +74,6 @@ func (r *diskRecovery) receiveFromContradicted(from *peer, control *schema.Contr
 	}
 }
 
-// admitAppendWithoutDigest reports whether an append of an earlier release can be stepped. Another founding's would
-// match wherever the terms do. So a leader that has not asked for this replica's vote must show its membership first.
-func (r *diskRecovery) admitAppendWithoutDigest(from *peer, term uint64) bool {
-	if r.membership == nil || from.verifiedTerm == term {
-		return true
-	}
-	if from.unverifiedTerm != term {
-		from.unverifiedTerm = term
-		r.sendProbe(from)
-	} else {
-		from.hasOtherMembership = true // It repeats the probe.
-	}
-	return false
-}
-
-// verifyLeader handles the report that admitAppendWithoutDigest awaits. A leader of this history has the applied membership at least in its log.
-func (r *diskRecovery) verifyLeader(from *peer, report *schema.Report) {
-	if report.Membership == nil || report.Term != from.unverifiedTerm || report.Term == from.verifiedTerm {
-		return
-	}
-	hasMembership := report.Membership.Index > r.membership.GetIndex() ||
-		slices.ContainsFunc(report.PendingMemberships, func(pending *schema.Membership) bool { return pending.Index >= r.membership.GetIndex() })
-	if r.isOtherFounding(report.Membership) || (!hasMembership && r.prevailsOver(report.Membership)) {
-		r.recordContradiction(from, 0, fmt.Sprintf("the leader has another membership, of index %d", report.Membership.Index))
-		return
-	}
-	from.verifiedTerm = report.Term
-}
-
 // prevailsOver reports whether this replica's history stays valid if a leader with the applied membership other contradicts it.
 func (r *Replica) prevailsOver(other *schema.Membership) bool {
 	if other == nil || r.membership == nil {

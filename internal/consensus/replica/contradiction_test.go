@@ -64,21 +64,9 @@ func TestMemberThatAnEarlierReleaseInitializedAgainDoesNotLead(t *testing.T) {
 	}
 }
 
-// removeDigests makes the appends and read confirmations of every node those of an earlier release.
-func (s *simulation) removeDigests() {
-	s.onSend = func(_, _ *simulatedNode, message schema.Message) {
-		if message.Raft != nil {
-			message.Raft.Vote = nil
-		} else if response := message.Control.GetReadResponse(); response != nil {
-			response.Digest = 0
-		}
-	}
-}
-
 // Its log has the voters' term at the end of theirs, and goes on.
-func TestOtherFoundingOfAnEarlierReleaseWithTheSameTermIsIgnored(t *testing.T) {
+func TestOtherFoundingWithTheSameTermIsIgnored(t *testing.T) {
 	s := newSimulation(1, 3, 0)
-	s.removeDigests()
 	voters, foreign := s.nodes[:2], s.nodes[2]
 	s.startAll()
 	requireResumed(t, s, voters[0])
@@ -101,30 +89,6 @@ func TestOtherFoundingOfAnEarlierReleaseWithTheSameTermIsIgnored(t *testing.T) {
 		}
 		return nil
 	}))
-}
-
-func TestLeaderWithoutDigestsIsFollowedThroughRestartsAndMemberChanges(t *testing.T) {
-	for seed := range uint64(10) {
-		s := newSimulation(seed, 3, 2)
-		s.removeDigests()
-		s.startAll()
-		defer s.startLoad(20 * time.Millisecond)()
-		for range 6 {
-			s.runFor(time.Second)
-			n := s.nodes[s.random.IntN(len(s.nodes))]
-			if s.random.IntN(2) == 0 {
-				n.powerOff()
-			} else {
-				n.crash(true)
-			}
-			s.runFor(s.drawDuration(time.Second))
-			n.start()
-			require.True(t, s.runUntil(recoveryTimeout, func() bool { return n.isHealthy() && n.replica.GetReplicaLag().IsValid }), "seed %d", seed)
-		}
-		for _, n := range s.nodes {
-			require.NoError(t, s.proposeAndWait(n), "seed %d", seed)
-		}
-	}
 }
 
 // The seed is initialized with the founders and itself, at a later feature version.
@@ -183,14 +147,13 @@ func checkReusedTermIsNoticed(t *testing.T, s *simulation, holder *simulatedNode
 	require.NoError(t, s.proposeAndWait(s.nodes[2]))
 }
 
-// checkEachReusedTerm varies the lost history. With 100 writes, it has been compacted beyond the new one.
-func checkEachReusedTerm(t *testing.T, prepare func(*simulation)) {
+// With 100 writes, the lost history has been compacted beyond the new one.
+func TestHistoriesThatReuseATermAreToldApart(t *testing.T) {
 	for _, lostWriteCount := range []int{1, 2, 3, 4, 20, 100} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprintf("lost_writes_%d_seed_%d", lostWriteCount, seed), func(t *testing.T) {
 				for _, hasElection := range []bool{false, true} {
 					s := newSimulation(seed, 3, 0)
-					prepare(s)
 					checkReusedTermIsNoticed(t, s, reuseTerm(t, s, lostWriteCount, 3, hasElection))
 				}
 			})
@@ -198,20 +161,18 @@ func checkEachReusedTerm(t *testing.T, prepare func(*simulation)) {
 	}
 }
 
-func TestHistoriesThatReuseATermAreToldApart(t *testing.T) {
-	checkEachReusedTerm(t, func(*simulation) {})
-}
-
-func TestHistoriesThatReuseATermAreToldApartWithoutDigests(t *testing.T) {
-	checkEachReusedTerm(t, (*simulation).removeDigests)
-}
-
-func TestRandomSchedulesWithoutDigests(t *testing.T) {
-	runSchedules(t, 200, func(seed uint64) (*simulation, func() error) {
-		s := newScheduleWithLearners(seed, correctRules, 1)
-		s.removeDigests()
-		return s.simulation, s.run
-	})
+// The holder's log is as after it has installed a checkpoint. Releases 4 and 5 store the digest of that too.
+func TestLogWithoutACommandIsToldApart(t *testing.T) {
+	for _, hasElection := range []bool{false, true} {
+		s := newSimulation(1, 3, 0)
+		holder := reuseTerm(t, s, 2, 3, hasElection)
+		state := holder.disk.state.CloneVT()
+		state.CommitIndex, state.CheckpointIndex, state.CompactedIndex = state.LastIndex, state.LastIndex, state.LastIndex
+		state.CheckpointTerm, state.CompactedTerm = state.Term, state.Term
+		state.CompactedDigest = &schema.EntryDigest{Term: state.Term, Index: state.LastIndex, Digest: schema.ComputeEntryDigest(0, holder.disk.entries[len(holder.disk.entries)-1])}
+		holder.disk = holder.disk.withWrite(&Write{State: state})
+		checkReusedTermIsNoticed(t, s, holder)
+	}
 }
 
 // The lost history ends at index 8, up to which both other voters have compacted the new one before their start.

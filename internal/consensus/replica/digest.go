@@ -10,7 +10,7 @@ import (
 
 // Raft takes two logs with the same term at an index for equal up to there. That fails once restored
 // disks have reused a term, so replicas also compare the digests of schema.ComputeEntryDigest.
-// An append or a checkpoint has that of its preceding entry in the field Vote, which Raft and earlier releases ignore.
+// An append or a checkpoint has that of its preceding entry in the field Vote, which Raft ignores.
 
 // getDigest returns the digest of the entry at index, or 0 if it is not known.
 func (l *Log) getDigest(index uint64) uint32 {

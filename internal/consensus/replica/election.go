@@ -227,7 +227,6 @@ func (r *Replica) admitElectionMessage(from *peer, message *raftpb.Message) bool
 	case raftpb.MsgPreVote:
 		return r.admitPreVote(from, message, candidateEnd)
 	case raftpb.MsgVote:
-		from.verifiedTerm = message.GetTerm()
 		if len(message.Context) > 0 {
 			r.transferTerm, r.transferEndsAt = message.GetTerm(), r.now+leaderSilenceTimeout
 		}

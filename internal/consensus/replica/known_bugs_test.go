@@ -32,20 +32,6 @@ func TestVoterThatIsRestoredWithItsMemoryLosesNoWrite(t *testing.T) {
 	})
 }
 
-// The holder's log is as after it has installed a checkpoint, so it has no command that a leader could repeat.
-func TestLogWithoutACommandIsToldApartWithoutDigests(t *testing.T) {
-	knownbug.ExpectFailure(t, "the other history was not noticed", func(t *testing.T) {
-		s := newSimulation(1, 3, 0)
-		s.removeDigests()
-		holder := reuseTerm(t, s, 2, 3, true)
-		state := holder.disk.state.CloneVT()
-		state.CommitIndex, state.CheckpointIndex, state.CompactedIndex = state.LastIndex, state.LastIndex, state.LastIndex
-		state.CheckpointTerm, state.CompactedTerm = state.Term, state.Term
-		holder.disk = holder.disk.withWrite(&Write{State: state})
-		checkReusedTermIsNoticed(t, s, holder)
-	})
-}
-
 // The leader stalls in proportion to the memory that its Raft loop allocates for a command.
 func TestLargestCommandCausesNoElectionWithSlowFirstWritesToMemory(t *testing.T) {
 	knownbug.ExpectFailure(t, "a command of 33554432 bytes caused an election", func(t *testing.T) {

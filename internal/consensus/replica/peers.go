@@ -93,9 +93,6 @@ type peer struct {
 	hasOtherMembership bool
 	// contradiction is set while the peer is ignored because of its log.
 	contradiction *contradiction
-	// Appends without a digest are accepted in verifiedTerm. In unverifiedTerm, one has been dropped.
-	verifiedTerm, unverifiedTerm uint64
-	overlap                      overlapRequest
 }
 
 type peerTable struct {

@@ -149,9 +149,6 @@ func (r *Replica) receiveReadResponse(from *peer, response *schema.ReadResponse)
 			return
 		}
 	}
-	if response.Digest == 0 && r.isAwaitingOverlap(from) {
-		return // The next tick repeats the request.
-	}
 	r.downstream.ConfirmIndex(response.Index)
 	for i := range r.readRounds {
 		round := &r.readRounds[i]

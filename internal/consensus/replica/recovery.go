@@ -184,7 +184,6 @@ func (r *diskRecovery) receiveReport(from *peer, report *schema.Report) {
 	if report.Nonce != r.nonce || r.isOtherCluster(report.ClusterId) {
 		return
 	}
-	r.verifyLeader(from, report)
 	if !r.admitMembership(report.ClusterId, report.Membership) {
 		return
 	}

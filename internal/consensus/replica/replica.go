@@ -418,13 +418,13 @@ func (r *Replica) admitLeaderMessage(from *peer, message *raftpb.Message) bool {
 		return false
 	}
 	if message.GetType() != raftpb.MsgApp {
-		return r.admitAfterOverlap(from, message)
+		return true
 	}
 	if evidence := r.recovery.findAppendContradiction(message); evidence != "" {
 		r.recovery.recordContradiction(from, message.GetTerm(), evidence)
 		return false
 	}
-	return (message.Vote != nil || r.recovery.admitAppendWithoutDigest(from, message.GetTerm())) && r.admitAfterOverlap(from, message)
+	return true
 }
 
 // isSurplusResponse downsamples the burst of heartbeat responses from a member that was paused.
