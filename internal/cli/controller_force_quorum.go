@@ -47,7 +47,7 @@ Afterwards stop all others, start them with empty data directories, and run
 			if err != nil {
 				return err
 			}
-			options.Machine = statemachine.New()
+			options.Machine = statemachine.SkippingMachine{Machine: statemachine.New(), DataDirectory: dataDirectory}
 			options.DialerAdapter = sockets.GetNetwork(command.Context()).AdaptDialer
 			silentNames, err := consensus.ForceQuorum(dataDirectory, options)
 			switch {

@@ -51,7 +51,7 @@ type skippingMachine struct{ StateMachine }
 
 const skippedIndex = math.MaxUint32
 
-func (skippingMachine) SkipIndexes(uint64) uint64 { return skippedIndex }
+func (skippingMachine) SkipIndexes(KeptLog) uint64 { return skippedIndex }
 
 func TestStartRemovesOnlyTheCheckpointOfAnInterruptedForcedQuorum(t *testing.T) {
 	if virtualtime.Delegate(t) {

@@ -15,8 +15,16 @@ const replayBatchBytes = 4 << 20
 // SkippingMachine is a StateMachine that lets a forced quorum continue above the indexes of the entries that it has lost.
 type SkippingMachine interface {
 	StateMachine
-	// SkipIndexes records that the indexes after lastKeptIndex may belong to lost entries, and returns the index of its next checkpoint.
-	SkipIndexes(lastKeptIndex uint64) (checkpointIndex uint64)
+	// SkipIndexes records that the indexes after kept may belong to lost entries, and returns the index of its next checkpoint.
+	SkipIndexes(kept KeptLog) (checkpointIndex uint64)
+}
+
+// KeptLog describes the log on which a quorum is forced.
+type KeptLog struct {
+	// ClusterID is that of the former incarnation.
+	ClusterID string
+	// A lost leader may have committed other entries after CommittedIndex, up to LastIndex.
+	CommittedIndex, LastIndex uint64
 }
 
 // skipIndexes replays the log and the entries of write into machine, and makes write replace them by a checkpoint at a higher index.
@@ -44,7 +52,7 @@ func (d *dataDirectory) skipIndexes(write *replica.Write, machine SkippingMachin
 	}
 	machine.Apply(appendDecodedEntries(nil, write.Entries))
 	state := write.State
-	header := checkpoint.Header{Index: machine.SkipIndexes(stored.LastIndex), Term: state.Term}
+	header := checkpoint.Header{Index: machine.SkipIndexes(KeptLog{stored.ClusterId, d.disk.GetCommittedIndex(), stored.LastIndex}), Term: state.Term}
 	payload, release := machine.Checkpoint()
 	defer release()
 	// The checkpoint means nothing without the write.

@@ -57,6 +57,10 @@ func (s intentService) WaitForVersion(ctx context.Context, call *connect.Request
 		return nil, newError(connect.CodeInvalidArgument, "version is %d, expected 1 to the current version %d", request.Version, snapshot.GetVersion())
 	}
 	if skipped := snapshot.GetSettings().FindSkippedVersions(request.Version); skipped != nil {
+		if request.Version <= skipped.BackupVersion {
+			return nil, newError(connect.CodeOutOfRange, "version %d may be lost: a quorum was forced on a log that was known to be committed only up to version %d; read the resources",
+				request.Version, skipped.BackupVersion-skipped.UncertainCount)
+		}
 		return nil, newError(connect.CodeOutOfRange, "version %d is lost: a restore or a forced quorum has returned the cluster to version %d", request.Version, skipped.BackupVersion)
 	}
 	if err := s.limits.waitGate.EnterUntilResponse(ctx); err != nil {

@@ -37,7 +37,7 @@ func Restore(dataDirectory string, options consensus.CreateOptions, file []byte)
 	options.ClusterID = fmt.Sprintf("%s-%x", options.ClusterID, digest[:4])
 	// Every founding member must compute the same index.
 	seed := sha256.Sum256([]byte(options.ClusterID))
-	options.CheckpointIndex = state.SkipVersions(state.GetVersion(), binary.BigEndian.Uint64(seed[:]))
+	options.CheckpointIndex = state.SkipVersions(state.GetVersion(), state.GetVersion(), binary.BigEndian.Uint64(seed[:]))
 	var encoded bytes.Buffer
 	if _, err := state.Snapshot().WriteTo(&encoded); err != nil {
 		return "", header, err

@@ -1,11 +1,14 @@
 package controller_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -155,4 +158,54 @@ func TestForcedQuorumReusesNoVersion(t *testing.T) {
 	unchanged := putNetwork("kept", "10.0.0.0/24")
 	unchanged.ExpectedVersion = &keptVersion
 	f.apply(unchanged)
+}
+
+// forceQuorumAfterKills returns a wait by a stub, which unlike f.client does not know the former incarnation.
+func (f *fixture) forceQuorumAfterKills(survivor *cluster.Controller) (getWaitError func(version uint64) error) {
+	survivor.Kill()
+	for _, controller := range f.Controllers {
+		controller.Kill()
+	}
+	f.requireNoError(f.runHoldfast("controller", "force-quorum", "--data-directory", survivor.DataDirectory, "--cluster-id", "forced", "--accept-data-loss"))
+	f.startControllers(survivor)
+	f.requireNoError(f.WaitUntilReady(f.ctx, survivor))
+	service := f.dial(survivor)
+	return func(version uint64) error {
+		return getCallError(f, service.WaitForVersion, &holdfastv1.WaitForVersionRequest{Version: version})
+	}
+}
+
+// The isolated leader appends entries at the indexes at which the other voters acknowledge another change.
+func TestWaitRefusesAVersionThatALostLeaderHasReplaced(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true})
+	survivor, _ := f.findRoles()
+	service := f.dial(survivor)
+	keptVersion := mustCall(f, service.Apply, client.NewApplyRequest(putNetwork("kept", "10.0.0.0/24"))).Version
+	f.Isolate(survivor)
+	ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	var puts sync.WaitGroup
+	for index := range 50 {
+		puts.Go(func() { _, _ = service.Apply(ctx, connect.NewRequest(client.NewApplyRequest(putHypervisor(index)))) }) // None commits.
+	}
+	puts.Wait()
+	replacedVersion := f.apply(putNetwork("lost", "10.1.0.0/24"))
+	getWaitError := f.forceQuorumAfterKills(survivor)
+	f.requireOutcome(getWaitError(replacedVersion), "out_of_range", "may be lost")
+	require.NoError(t, getWaitError(keptVersion))
+}
+
+// No later write has stored the commit index of the last change.
+func TestWaitAcceptsTheLastCommittedVersionAfterAForcedQuorum(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	f := startFixture(t, cluster.Options{VoterCount: 3})
+	_, followers := f.findRoles()
+	keptVersion := f.apply(putNetwork("kept", "10.0.0.0/24"))
+	time.Sleep(time.Second)
+	require.NoError(t, f.forceQuorumAfterKills(followers[0])(keptVersion))
 }

@@ -977,6 +977,9 @@ type SkippedVersions struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	BackupVersion  uint64                 `protobuf:"varint,1,opt,name=backup_version,json=backupVersion,proto3" json:"backup_version,omitempty"`
 	InitialVersion uint64                 `protobuf:"varint,2,opt,name=initial_version,json=initialVersion,proto3" json:"initial_version,omitempty"`
+	// The number of versions up to backup_version that a forced quorum has kept without evidence
+	// of their commit. The lost voters may have acknowledged other changes at those versions.
+	UncertainCount uint64 `protobuf:"varint,3,opt,name=uncertain_count,json=uncertainCount,proto3" json:"uncertain_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1021,6 +1024,13 @@ func (x *SkippedVersions) GetBackupVersion() uint64 {
 func (x *SkippedVersions) GetInitialVersion() uint64 {
 	if x != nil {
 		return x.InitialVersion
+	}
+	return 0
+}
+
+func (x *SkippedVersions) GetUncertainCount() uint64 {
+	if x != nil {
+		return x.UncertainCount
 	}
 	return 0
 }
@@ -1496,10 +1506,11 @@ const file_internal_intent_command_proto_rawDesc = "" +
 	"\x17maintenance_hypervisors\x18\a \x03(\tR\x16maintenanceHypervisors\x12N\n" +
 	"\x10skipped_versions\x18\n" +
 	" \x03(\v2#.holdfast.intent.v1.SkippedVersionsR\x0fskippedVersionsJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-	"\"a\n" +
+	"\"\x8a\x01\n" +
 	"\x0fSkippedVersions\x12%\n" +
 	"\x0ebackup_version\x18\x01 \x01(\x04R\rbackupVersion\x12'\n" +
-	"\x0finitial_version\x18\x02 \x01(\x04R\x0einitialVersion\"n\n" +
+	"\x0finitial_version\x18\x02 \x01(\x04R\x0einitialVersion\x12'\n" +
+	"\x0funcertain_count\x18\x03 \x01(\x04R\x0euncertainCount\"n\n" +
 	"\x12ControllerSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x18\n" +

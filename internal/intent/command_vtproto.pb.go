@@ -361,6 +361,7 @@ func (m *SkippedVersions) CloneVT() *SkippedVersions {
 	r := new(SkippedVersions)
 	r.BackupVersion = m.BackupVersion
 	r.InitialVersion = m.InitialVersion
+	r.UncertainCount = m.UncertainCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1048,6 +1049,9 @@ func (this *SkippedVersions) EqualVT(that *SkippedVersions) bool {
 		return false
 	}
 	if this.InitialVersion != that.InitialVersion {
+		return false
+	}
+	if this.UncertainCount != that.UncertainCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2070,6 +2074,11 @@ func (m *SkippedVersions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncertainCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.InitialVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialVersion))
 		i--
@@ -2788,6 +2797,9 @@ func (m *SkippedVersions) SizeVT() (n int) {
 	}
 	if m.InitialVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InitialVersion))
+	}
+	if m.UncertainCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncertainCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5072,6 +5084,25 @@ func (m *SkippedVersions) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InitialVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainCount", wireType)
+			}
+			m.UncertainCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -32,22 +32,25 @@ func (s *State) BeginIncarnation() {
 	s.current.settings.beginIncarnation()
 }
 
-// SkipVersions records that the versions after lastKeptVersion are lost, and returns that at which the log continues. It depends only on the arguments.
+// SkipVersions records that the versions after lastKeptVersion are lost, and that those after committedVersion may be.
+// It returns the version at which the log continues, which depends only on the arguments.
 //
 // Clients still hold versions of the discarded log, and of other incarnations from the same state, and must not find them again. minGap is
 // 17 years of 2,000 changes/s. gapRange lets 480 successive incarnations stay below 2^53, up to which a metric or a JSON number is exact.
-func (s *State) SkipVersions(lastKeptVersion, seed uint64) (initialVersion uint64) {
+func (s *State) SkipVersions(committedVersion, lastKeptVersion, seed uint64) (initialVersion uint64) {
 	const minGap, gapRange = 1 << 40, 1 << 44
 	initialVersion = lastKeptVersion + minGap + seed%gapRange
 	s.current.settings = s.current.settings.CloneVT()
-	s.current.settings.SkippedVersions = append(s.current.settings.SkippedVersions, &SkippedVersions{BackupVersion: lastKeptVersion, InitialVersion: initialVersion})
+	s.current.settings.SkippedVersions = append(s.current.settings.SkippedVersions, &SkippedVersions{
+		BackupVersion: lastKeptVersion, InitialVersion: initialVersion, UncertainCount: lastKeptVersion - committedVersion,
+	})
 	return initialVersion
 }
 
-// FindSkippedVersions returns nil unless a restore or a forced quorum has skipped version, which can then only be one of a discarded log.
+// FindSkippedVersions returns nil unless a restore or a forced quorum has skipped version or left it uncertain. It can then be one of a discarded log.
 func (s *Settings) FindSkippedVersions(version uint64) *SkippedVersions {
 	for _, skipped := range s.GetSkippedVersions() {
-		if skipped.BackupVersion < version && version < skipped.InitialVersion {
+		if skipped.BackupVersion-skipped.UncertainCount < version && version < skipped.InitialVersion {
 			return skipped
 		}
 	}

@@ -98,6 +98,16 @@ func ForceQuorum(disk Disk, clusterID string, id uint64) (*Write, error) {
 	return &Write{State: state, Membership: membership}, nil
 }
 
+// GetCommittedIndex returns the index up to which no leader can have replaced the log of d.
+func (d Disk) GetCommittedIndex() uint64 {
+	voters := d.Membership.GetVoters()
+	isSoleVoter := len(voters) == 1 && voters[0].Id == d.State.MemberId && !d.Membership.IsJoint()
+	if isSoleVoter && len(d.Log.getMembershipsAfter(d.Membership.Index)) == 0 {
+		return d.State.LastIndex
+	}
+	return d.State.CommitIndex
+}
+
 // AppendCommitted adds entry, as committed, to the write that ForceQuorum returned.
 func (w *Write) AppendCommitted(entry *raftpb.Entry) {
 	w.State.LastIndex++
