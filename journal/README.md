@@ -145,6 +145,8 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A backup replaced a symbolic link without a target](backup-replaces-a-dangling-link.md)
 - [A coalescing watch failed beside four listings](coalescing-watch-beside-listings.md)
 - [A controller reset the responses of stored writes after its own stall](reset-outcome-after-a-stall.md)
+- [A copy over the existing files forked the cluster](copy-over-existing-files.md)
+- [A dropped last write went unnoticed](dropped-last-write.md)
 - [A large router made every checkpoint and backup unreadable](oversized-values.md)
 - [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
 - [A new client reported no majority beside a distant one](refusal-before-the-majority-connects.md)
@@ -152,7 +154,9 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A refused Neutron request changed something, and defaults were refused](neutron-refusal-with-effects.md)
 - [A removed host displaced the member that had its name](removed-host-with-a-reused-name.md)
 - [A tenant took addresses through its MAC or its gateway](claimed-addresses.md)
+- [A wait succeeded for a version that a lost leader had replaced](wait-for-a-replaced-version.md)
 - [An adoption left the agent's saved input unreadable](input-after-an-adoption.md)
+- [An interrupted `force-quorum` left a checkpoint for good](interrupted-force-quorum.md)
 - [Late agents beside a healthy controller](late-agents.md)
 - [`force-quorum` advised a `--lost` that it then refused](lost-member-beyond-the-log.md)
 - [`force-quorum` split a cluster whose leader it could not reach](forced-quorum-beside-followers.md)
@@ -184,6 +188,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Tests with real packets failed when a process stalled](stalls-in-packet-tests.md)
 - [The advised repetition of a command applied it twice](late-repetition-of-a-command.md)
 - [The client reported a version as compacted too early](compacted-while-connecting.md)
+- [The loss of both marker files hid damage in the log](both-marker-files.md)
 - [The owner of a replayed connection](owner-of-a-replayed-connection.md)
 - [`trace` assumed one location, a tunnel and a router](trace-locations-and-paths.md)
 - [A `force-quorum` that failed had forced the quorum](failed-force-quorum.md)

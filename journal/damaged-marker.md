@@ -14,6 +14,6 @@
 
 For a deleted one, the empty file `requires-marker` is created once the marker's name is durable. A key in Pebble was rejected by reading, because the damage that the marker must expose can drop that key too. The planted defect `unsynced-log` now ignores the marker's syncs as well, or the controller would notice the loss before the checker does.
 
-**Limits.** A log that has lost both files equals an earlier release's, which must open. `TestLossOfBothMarkerFilesDoesNotHideADamagedLogTail` is an expected failure.
+**Limits.** A log that has lost both files equals an earlier release's, which must open. That was [fixed later](both-marker-files.md).
 
 **Tests.** `TestDamagedMarkerDoesNotHideADamagedLogTail`, `TestPowerCutInTheFirstOpenLeavesNoDamagedMarker`, `TestPowerOffDropsUnsyncedWrites`.

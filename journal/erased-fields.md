@@ -28,6 +28,6 @@ A request that sets any field of version 3 shows that its client knows them, and
 
 **Cost.** A client of `7c16761` cannot clear a resource's last field of version 3, for example to cancel a migration, unless the request has another such field. It needs an upgrade. Each guarded put exports its old form, and at feature version 3 waits for one read barrier. At 2,000 puts per second on three local voters, the median was 2.6 to 3.7 ms against 1.8 to 2.6 ms with the header, and the p99 8 to 22 ms against 4 to 8 ms (three runs each). The floods `earlier-calls`, `earlier-streams` and `earlier-large` of `internal/testbed/overload` send such puts. In one run each, at feature version 4 with three voters on 3 cores, they caused no election and no failed change, and another tenant's slowest change took 174 to 857 ms, against 116 to 541 ms with the header. `get routers` of `abd0186` fails like its `get all`. So does a program that pages the routers by 10,000 with a binary Connect stub, unless it sets `version` or the header.
 
-**Remaining.** At feature version 3, an earlier client's put without `expected_version` can replace a field that is set between its check and its commit: `TestConcurrentPutOfAnEarlierClientErasesNoFieldBeforeTheRaise` is expected to fail. Only a check in log order closes that, and at feature version 3 every replica must execute the log as `7c16761` does, whose only condition is `expected_version`. The controller cannot add that itself. It is part of the payload that a `request_id` identifies, and the released clients always send one, so a retry or a hedged copy at another controller would be rejected as another request although the first was applied. A check by the leader before it appends would not hold while `7c16761` leads, and once no controller runs it, the raise is the fix. Putting the field back afterwards would leave it erased meanwhile, or for good after a crash.
+**The concurrent put.** At feature version 3, an earlier client's put without `expected_version` could replace a field that was set between its check and its commit. Only a check in log order closes that, and it stayed open while replicas could run `7c16761`, whose only condition is `expected_version`. The controller could not add that itself: it is part of the payload that a `request_id` identifies. But releases 4 and 5 execute the command's schema version at every feature version, and no earlier controller runs beside this release. The command now always carries it, and the check before the commit is deleted, with its read barrier. `TestConcurrentPutOfAnEarlierClientErasesNoFieldBeforeTheRaise` was an expected failure, and passes.
 
 `get KIND` of `abd0186` still prints only the fields that it knows: `TestGetOfAnEarlierCommandLineOmitsNoField` is expected to fail. Applying that output erases nothing, for any kind (`TestGetAndApplyOfAnEarlierCommandLineEraseNoFieldOfAnyKind`). But a resource that is created from it, after a deletion or in another cluster, lacks those fields. The released program drops them after it has received them, so a controller could only fail the call. For `get KIND ID` its request equals that of `7c16761`, which is supported and prints them all. A listing could be failed like that of the routers, but its request equals that for a table. Every listing of that release would then fail once it selected a label, and so would a generated stub's with that page size.

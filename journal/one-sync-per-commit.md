@@ -50,4 +50,4 @@ No trial lost any of 760,000 acknowledged resources silently. 34 came back whole
 
 ## The dropped write
 
-`TestDroppedLastWriteIsNoticedAfterAPowerCut` is the expected failure for a disk that drops the last confirmed write. A pointer to the record under the same sync would not help: a power cut can keep the pointer and tear the record, which would then count as a loss. A whole second copy would, at the price of a second device write for every commit, and only against a disk that drops one of the two. It was not built.
+`TestDroppedLastWriteIsNoticedAfterAPowerCut` was the expected failure for a disk that drops the last confirmed write. A pointer to the record under the same sync would not help: a power cut can keep the pointer and tear the record, which would then count as a loss. A whole second copy would, at the price of a second device write for every commit, and only against a disk that drops one of the two. It was [built later](dropped-last-write.md).

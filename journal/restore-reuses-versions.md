@@ -16,7 +16,7 @@
 | Empty entries | 2^40 of them. |
 | **Replay the log offline, and write a checkpoint at a higher index** | Chosen. It is the state after a received checkpoint, so the recovery path has no new case. The checkpoint precedes the one atomic write of the log. |
 
-Entries above the stored commit index keep their indexes, because they may have been acknowledged, and later ones can have their versions as preconditions. If a lost leader had replaced them, a wait for such a version still succeeds.
+Entries above the stored commit index keep their indexes, because they may have been acknowledged, and later ones can have their versions as preconditions. If a lost leader had replaced them, a wait for such a version succeeded, until [a later fix](wait-for-a-replaced-version.md).
 
 **Tests.** `TestRestoreReusesNoVersion`, `TestRestoreOfAnEmptyBackupReusesNoVersion`, `TestRestoreBelowFeatureVersion4ReusesNoVersion` and `TestForcedQuorumReusesNoVersion`.
 

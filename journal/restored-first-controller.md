@@ -13,9 +13,9 @@
 | A single voter always waits for `resume` | Every reboot of the smallest cluster would need an operator. |
 | Refuse a new member that is not in everyone's `peers` | It needs a restart before each addition, and a restored machine has its old `peers` too. |
 
-**What no fix can do.** A snapshot of the block device, or an overwrite of the existing files, leaves a machine that equals one that was powered off at that time, and that one must resume. The model shows it (`HAS_SEEDS=0`). The same holds for a snapshot that includes memory, and for a write whose every copy has been rolled back. A false `resume` is the operator's decision.
+**What no fix can do.** A snapshot of the block device leaves a machine that equals one that was powered off at that time, and that one must resume. The model shows it (`HAS_SEEDS=0`). The same holds for a snapshot that includes memory, and for a write whose every copy has been rolled back. A false `resume` is the operator's decision.
 
-A copy made under an earlier release has no marker, and needed [another fix](copy-without-a-marker.md).
+A copy made under an earlier release has no marker, and needed [another fix](copy-without-a-marker.md). So did [one over the existing files](copy-over-existing-files.md).
 
 **Cost.** After all voters' data directories were moved to other disks or hosts at once, the cluster needs `resume`. Tests that need an undetectable fork bind the marker to the copy.
 

@@ -36,6 +36,8 @@ It costs a returning member one round trip and one repeated command under such a
 
 **Limits.** A leader of an earlier release is not compared with a log that has no command after its checkpoint (`TestLogWithoutACommandIsToldApartWithoutDigests` is expected to fail). By reading, nor with a non-voter that subscribes, with a member that has already acknowledged entries to it in that term, or after the repeated entry was lost. A compacted entry has no digest until this release has compacted the log once. If the returning voter wins an election instead, the others report that they have diverged: one of the two histories is lost either way.
 
+**The third fix is deleted,** with its tests and with the check of such a leader's membership. Releases 4 and 5 send digests, and no earlier controller runs beside this release, so no leader lacks them (`TestLogWithoutACommandIsToldApart`). What remains of the limits is data: a log without a command, compacted by releases 1 to 3 within the lost history. It has no digest, and no entry that a leader could repeat. By reading, the [comparison of states](silent-replica-differences.md) does not help, because it skips two states with different history IDs. Taking those for a difference was not tried.
+
 **Tests.** `TestHistoriesThatReuseATermAreToldApart` has a lost history that is shorter than the new one, as long, and longer. Without the first fix, five of its six lengths failed. `TestHistoriesThatReuseATermAreToldApartWithoutDigests` repeats it for the third, and `TestRandomSchedulesWithoutDigests` guards against a member that stays out. `TestReusedTermIsNoticedAtTheCompactedIndex`, `TestInstalledCheckpointKeepsItsDigest`, `TestAppendShowsAReusedTerm`.
 
 `TestVoterOfALostHistoryWithAReusedTermWithdraws` runs real processes, with a leader of this release and one of `7c16761`. It stands in for the memory snapshot by writing the runtime record of the old disk. With the comparison of digests removed, the holder answered from the lost history in 6 of 6 runs; without the third fix, in 3 of 3 under `7c16761`.

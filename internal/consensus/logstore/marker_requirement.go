@@ -49,7 +49,8 @@ func (s *Store) flushMarkerRequirement() error {
 // readEffectiveMarker is readMarker with the evidence of the log's content and of its ring.
 func (c storeContent) readEffectiveMarker(fileSystem vfs.FS, directory string) (markerContent, error) {
 	marker, err := readMarker(fileSystem, directory)
-	if err == nil && c.requiresMarker && marker.sequence <= provisionalSequence {
+	// Only releases with a marker store the digest.
+	if err == nil && (c.requiresMarker || c.disk.State.CompactedDigest != nil) && marker.sequence <= provisionalSequence {
 		if _, err = fileSystem.Stat(fileSystem.PathJoin(directory, MarkerFlagFileName)); errors.Is(err, fs.ErrNotExist) {
 			return damagedMarker, nil
 		}

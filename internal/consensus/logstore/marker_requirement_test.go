@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,11 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
+	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
-// removeMarkerAndWALs leaves only what Pebble has flushed to its tables.
-func removeMarkerAndWALs(t *testing.T, directory string) {
-	removeMarker(t, directory)
+// truncateWALs leaves only what Pebble has flushed to its tables.
+func truncateWALs(t *testing.T, directory string) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*.log"))
 	require.NoError(t, err)
 	for _, path := range paths {
@@ -36,9 +38,35 @@ func TestFirstOpenOfAnEarlierLogRequiresAMarkerDespiteALostWAL(t *testing.T) {
 	require.LessOrEqual(t, disk.SyncedSequence, disk.State.Sequence)
 	require.NoError(t, store.Write(buildWrite(0, 2, 2, 1)))
 	require.NoError(t, store.Close())
-	removeMarkerAndWALs(t, directory)
+	removeMarker(t, directory)
+	truncateWALs(t, directory)
 	sequence, syncedSequence := readSequences(t, directory)
 	require.Equal(t, []uint64{1, replica.UnknownSequence}, []uint64{sequence, syncedSequence})
+}
+
+// checkEarlierLogShowsALoss opens a log without markerRequirementKey that has lost both marker files and its last write.
+func checkEarlierLogShowsALoss(t *testing.T, compactedDigest *schema.EntryDigest) {
+	directory := t.TempDir()
+	for index := uint64(1); index <= 2; index++ {
+		store, err := openForWriting(directory, Options{FileSystem: vfs.Default, Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) }}, index == 1)
+		require.NoError(t, err)
+		write := buildWrite(0, index, index, 1)
+		write.State.CompactedDigest = compactedDigest
+		require.NoError(t, store.Write(write))
+		require.NoError(t, store.Close())
+	}
+	truncateWALs(t, directory)
+	sequence, syncedSequence := readSequences(t, directory)
+	require.EqualValues(t, 1, sequence)
+	require.Greater(t, syncedSequence, sequence, "the log counts as intact")
+}
+
+func TestLogThatRelease4HasCompactedRequiresAMarker(t *testing.T) {
+	checkEarlierLogShowsALoss(t, &schema.EntryDigest{Digest: 1})
+}
+
+func TestEarlierLogWithoutBothMarkerFilesShowsADamagedTail(t *testing.T) {
+	knownbug.ExpectFailure(t, "the log counts as intact", func(t *testing.T) { checkEarlierLogShowsALoss(t, nil) })
 }
 
 func TestInterruptedOpenDoesNotHideTheLossOfBothMarkerFiles(t *testing.T) {

@@ -161,18 +161,24 @@ func TestHistoriesThatReuseATermAreToldApart(t *testing.T) {
 	}
 }
 
-// The holder's log is as after it has installed a checkpoint. Releases 4 and 5 store the digest of that too.
-func TestLogWithoutACommandIsToldApart(t *testing.T) {
-	for _, hasElection := range []bool{false, true} {
-		s := newSimulation(1, 3, 0)
-		holder := reuseTerm(t, s, 2, 3, hasElection)
-		state := holder.disk.state.CloneVT()
-		state.CommitIndex, state.CheckpointIndex, state.CompactedIndex = state.LastIndex, state.LastIndex, state.LastIndex
-		state.CheckpointTerm, state.CompactedTerm = state.Term, state.Term
-		state.CompactedDigest = &schema.EntryDigest{Term: state.Term, Index: state.LastIndex, Digest: schema.ComputeEntryDigest(0, holder.disk.entries[len(holder.disk.entries)-1])}
-		holder.disk = holder.disk.withWrite(&Write{State: state})
-		checkReusedTermIsNoticed(t, s, holder)
+// checkLogWithoutACommand leaves the holder's log as after it has installed a checkpoint. Releases 1 to 3 stored no digest with that.
+func checkLogWithoutACommand(t *testing.T, hasElection, hasDigest bool) {
+	s := newSimulation(1, 3, 0)
+	holder := reuseTerm(t, s, 2, 3, hasElection)
+	state := holder.disk.state.CloneVT()
+	state.CommitIndex, state.CheckpointIndex, state.CompactedIndex = state.LastIndex, state.LastIndex, state.LastIndex
+	state.CheckpointTerm, state.CompactedTerm = state.Term, state.Term
+	if hasDigest {
+		lastEntry := holder.disk.entries[len(holder.disk.entries)-1]
+		state.CompactedDigest = &schema.EntryDigest{Term: state.Term, Index: state.LastIndex, Digest: schema.ComputeEntryDigest(0, lastEntry)}
 	}
+	holder.disk = holder.disk.withWrite(&Write{State: state})
+	checkReusedTermIsNoticed(t, s, holder)
+}
+
+func TestLogWithoutACommandIsToldApart(t *testing.T) {
+	checkLogWithoutACommand(t, false, true)
+	checkLogWithoutACommand(t, true, true)
 }
 
 // The lost history ends at index 8, up to which both other voters have compacted the new one before their start.

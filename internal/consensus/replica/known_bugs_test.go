@@ -32,6 +32,10 @@ func TestVoterThatIsRestoredWithItsMemoryLosesNoWrite(t *testing.T) {
 	})
 }
 
+func TestLogWithoutACommandIsToldApartWithoutDigests(t *testing.T) {
+	knownbug.ExpectFailure(t, "the other history was not noticed", func(t *testing.T) { checkLogWithoutACommand(t, true, false) })
+}
+
 // The leader stalls in proportion to the memory that its Raft loop allocates for a command.
 func TestLargestCommandCausesNoElectionWithSlowFirstWritesToMemory(t *testing.T) {
 	knownbug.ExpectFailure(t, "a command of 33554432 bytes caused an election", func(t *testing.T) {
