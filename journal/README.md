@@ -148,6 +148,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A copy over the existing files forked the cluster](copy-over-existing-files.md)
 - [A dropped last write went unnoticed](dropped-last-write.md)
 - [A large router made every checkpoint and backup unreadable](oversized-values.md)
+- [A long report kept an agent from having a session](oversized-health-report.md)
 - [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
 - [A new client reported no majority beside a distant one](refusal-before-the-majority-connects.md)
 - [A printed page token was not the token](escaped-page-token.md)
@@ -175,6 +176,8 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [An upgrade dropped transactions that release 4 had acknowledged](disputed-entries.md)
 - [Member commands reported what they had not done](member-calls-that-misreported.md)
 - [One small request stopped all writes for tens of seconds](uncharged-scans.md)
+- [One tenant stopped DHCP for a whole hypervisor](responder-jobs.md)
+- [One transaction stalled an agent for 23 s](quadratic-slice-plan.md)
 - [Replicas could differ in silence](silent-replica-differences.md)
 - [`restore` made a revoked identity a voter](restore-with-revoked-member.md)
 - [A guest drove the BFD session of its interface mark](guest-drives-interface-mark.md)
@@ -390,6 +393,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Verdicts on the limits of consensus and recovery](verdicts-consensus.md)
 - [Verdicts on the limits of the flow pipeline](verdicts-flows.md)
 - [Verify and adopt could not finish at 4,000 hypervisors](fleet-query-timeout.md)
+- [`verify` and `flows` held up changes and failovers](reads-that-blocked-writes.md)
 - [Waits, verifications and adoptions crossed incarnations](peer-calls-across-incarnations.md)
 - [Wrong verdicts of `trace`](trace-verdicts.md)
 - [Young connections did not survive a migration](young-connections-in-a-migration.md)
