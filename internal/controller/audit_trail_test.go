@@ -76,7 +76,7 @@ func TestOthersWriteTheAuditRecordsOfARemovedController(t *testing.T) {
 	expected := f.applyAudited(removed, putNetwork("last", "10.0.0.0/24"))
 	removed.Kill()
 	require.NotContains(t, readAuditFiles(remaining), expected)
-	mustCall(f, f.client.Cluster().RemoveMember, &holdfastv1.RemoveMemberRequest{Name: removed.Name})
+	mustCall(f, f.dial(remaining).RemoveMember, &holdfastv1.RemoveMemberRequest{Name: removed.Name})
 	f.waitForAuditRecords(remaining, expected, `"controller":"controller-1"`)
 }
 
