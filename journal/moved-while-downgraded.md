@@ -1,6 +1,6 @@
 # A directory that was moved during a downgrade counts as a copy
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model. It no longer arises.
 
 **Symptom.** A cluster was downgraded, its directories were moved, and it ran on. After a reboot of all voters into this release, it waited for `resume`. Nothing was lost.
 
@@ -15,4 +15,4 @@
 
 **Built and removed.** A copied marker was disregarded if `LOCK` had been truncated since the copy, a later WAL had a write, the marker was untouched, and the state was proven. The tester's case then resumed unaided. Another tester, a model, lost a write with [a copy that `cp -ru` had updated](incremental-copy.md), which leaves the same times. Requiring a single `OPTIONS-*` file stopped that case, but by reading not an update that also deletes files. Whatever a start does to the files, some copy can do too, and a lost write is worse than one `resume`.
 
-**Test.** `TestLogThatWasMovedAndRunDuringADowngradeIsNoCopy` is expected to fail.
+**Outcome.** It took a downgrade to one of releases 1 to 3. A cluster can now return only to release 4 or 5, and both bind the marker to the moved files. `TestDirectoryThatWasMovedAndRunDuringADowngradeIsNoCopy` shows that with their programs, and replaces the expected failure, which imitated release 3.

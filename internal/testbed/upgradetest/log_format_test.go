@@ -52,3 +52,23 @@ func TestRelease4RefusesALogWhoseRingIsInUse(t *testing.T) {
 	d.startController(d.current)
 	require.Equal(t, expected, d.runCommand(d.current, "get", "all", "-o", "yaml"))
 }
+
+// Each release to which a cluster can return binds the marker to the moved files, once it has proven them.
+func TestDirectoryThatWasMovedAndRunDuringADowngradeIsNoCopy(t *testing.T) {
+	t.Parallel()
+	for _, commit := range []string{release.FourthCommit, release.Commit} {
+		d := startDeploymentAt(t, commit, cluster.Options{VoterCount: 1})
+		d.replaceController(0, d.current)
+		d.applyRandomHistory(4, 20)
+		expected := d.runCommand(d.current, "get", "all", "-o", "yaml")
+		controller, saved := d.Controllers[0], t.TempDir()
+		controller.Kill()
+		require.NoError(t, os.CopyFS(saved, os.DirFS(controller.DataDirectory)))
+		require.NoError(t, controller.WipeDisk())
+		require.NoError(t, os.CopyFS(controller.DataDirectory, os.DirFS(saved)))
+		d.startController(d.previous)
+		require.NoError(t, controller.PowerOff())
+		d.startController(d.current)
+		require.Equal(t, expected, d.runCommand(d.current, "get", "all", "-o", "yaml"), commit)
+	}
+}
