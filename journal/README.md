@@ -381,6 +381,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Two blank remotes in a JSON request](blank-remote.md)
 - [Two bugs in state that Open vSwitch keeps or loses](switch-state-without-a-remedy.md)
 - [Two histories with the same term were taken for one](reused-terms.md)
+- [Two scans still stalled writes for 2 s](scans-below-the-read-meter.md)
 - [Two tenants shared a network between a held and an adopted switch](network-tenant-change.md)
 - [Two tests depended on the machine's speed](client-and-page-test-races.md)
 - [Unreachable agents delayed the others](silent-sessions.md)

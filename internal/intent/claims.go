@@ -92,6 +92,10 @@ func (t *transaction) scanClaimants(network uint32, prefix netip.Prefix, derived
 		if (first^last)&universalBit != 0 {
 			first, last = first&^universalBit, last|universalBit
 		}
+		// ExtractMAC ignores the bytes in which most prefixes differ from every derived address.
+		if !prefix.Contains(first.ComputeLinkLocal().Addr()) && !prefix.Contains(first.ComputeLinkLocalAlias().Addr()) {
+			return
+		}
 		for key, value := range t.tables[tableMACs].Ascend(newMACKey(network, first)) {
 			if string(key) > string(newMACKey(network, last)) {
 				return

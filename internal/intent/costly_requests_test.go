@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"runtime/debug"
 	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -197,6 +200,64 @@ func TestReadsAndAllocationsStayInProportionToTheChargedWork(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLinkLocalPairsWithoutADerivedAddressReadNoPort(t *testing.T) {
+	state, setup := intent.NewState(), putAll(&holdfastv1.Network{Id: "large", Tenant: "owner", Shared: true, Cidrs: []string{"2001:db8::/64"}})
+	for index := range 2000 {
+		setup = append(setup, putAll(&holdfastv1.Port{Id: fmt.Sprint("vm-", index), Network: "large", Mac: fmt.Sprintf("52:54:00:00:%02x:%02x", index/256, index%256)})...)
+	}
+	applyWithinBudgets(t, state, setup)
+	port := &holdfastv1.Port{Id: "worker", Network: "large", Mac: formatIndexedMAC(1)}
+	for index := range intent.MaxAddressPairs {
+		port.AllowedAddressPairs = append(port.AllowedAddressPairs, &holdfastv1.AddressPair{Cidr: fmt.Sprintf("fe80::5054:0:%x00:0/104", index)})
+	}
+	rejection, _, readByteCount := state.MeasureTransaction(intenttest.NewRequest(putAll(port)...))
+	require.Nil(t, rejection)
+	require.Less(t, readByteCount, 1<<20)
+}
+
+// No meter counts a loop over a decoded resource, so the test compares CPU times. It is not parallel, because they are the process's.
+func TestNextHopsAreListedOncePerTransaction(t *testing.T) {
+	var ports operationList
+	for index := range 250 {
+		port := &holdfastv1.Port{Id: fmt.Sprint("vm-", index), Tenant: "guest", Network: "large", Mac: formatIndexedMAC(index + 1)}
+		for subnet := range 64 {
+			port.Ips = append(port.Ips, fmt.Sprintf("10.%d.1.%d", subnet, index))
+		}
+		ports = append(ports, putAll(port)...)
+	}
+	readCPUTime := func() time.Duration {
+		var usage syscall.Rusage
+		require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano())
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	measurePorts := func(routeCount int) time.Duration {
+		state, network := intent.NewState(), &holdfastv1.Network{Id: "large", Tenant: "owner", Shared: true}
+		for subnet := range 256 {
+			dhcp := &holdfastv1.DHCP{}
+			for route := range routeCount {
+				dhcp.Routes = append(dhcp.Routes, &holdfastv1.Route{Destination: fmt.Sprintf("192.168.%d.0/24", route), NextHop: fmt.Sprintf("10.%d.0.%d", subnet, 2+route)})
+			}
+			network.Cidrs = append(network.Cidrs, fmt.Sprintf("10.%d.0.0/16", subnet))
+			network.Subnets = append(network.Subnets, &holdfastv1.Subnet{Cidr: network.Cidrs[subnet], Dhcp: dhcp})
+		}
+		applyWithinBudgets(t, state, putAll(network))
+		shortest := time.Hour
+		for range 5 {
+			start := readCPUTime()
+			for range 3 {
+				_, err := state.Snapshot().DryRun(intenttest.NewRequest(ports...))
+				require.NoError(t, err)
+			}
+			shortest = min(shortest, readCPUTime()-start)
+		}
+		return shortest
+	}
+	withRoutes, withoutRoutes := measurePorts(24), measurePorts(0)
+	t.Logf("%v with routes, %v without", withRoutes, withoutRoutes)
+	require.Less(t, withRoutes, 4*withoutRoutes)
 }
 
 // The test is not parallel, because it modifies a kind.

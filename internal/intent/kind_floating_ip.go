@@ -120,7 +120,7 @@ func (t *transaction) claimPublicIP(path field, network *Network, ip entry.IP, o
 		return err
 	}
 	cidr, _ := network.findCIDR(ip)
-	return cmp.Or(checkHostIP(path, ip, cidr), network.checkNextHop(path, ip.Addr()))
+	return cmp.Or(checkHostIP(path, ip, cidr), t.checkNextHop(network, path, ip.Addr()))
 }
 
 // copyTranslations checks a port against its floating IPs of the end state, and stores those in it.

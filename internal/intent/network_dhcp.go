@@ -138,24 +138,16 @@ func (t *transaction) checkRouteBytes(network, old *Network) *Error {
 	return nil
 }
 
-// hasNextHop reports whether listNextHops has address, without an allocation.
-func (n *Network) hasNextHop(address netip.Addr) bool {
-	if !address.Is4() {
-		ip := entry.NewIPv6(address)
-		return slices.ContainsFunc(n.GetIPv6().Subnets.Items, func(subnet *IPv6Subnet) bool { return !ip.IsZero() && subnet.Gateway == ip })
-	}
-	ip := entry.NewIP(address)
-	return n.DHCP.hasNextHop(ip) || slices.ContainsFunc(n.Subnets, func(subnet Subnet) bool { return subnet.DHCP.hasNextHop(ip) })
-}
-
-// hasNextHop returns false if d is nil.
-func (d *DHCP) hasNextHop(ip entry.IP) bool {
-	return d != nil && (ip != 0 && d.Gateway == ip || slices.ContainsFunc(d.Routes, func(route entry.GuestRoute) bool { return route.NextHop == ip }))
-}
-
 // checkNextHop refuses address for a floating IP or another tenant's port, which would receive the traffic of the whole network.
-func (n *Network) checkNextHop(path field, address netip.Addr) *Error {
-	if n.hasNextHop(address) {
+func (t *transaction) checkNextHop(n *Network, path field, address netip.Addr) *Error {
+	nextHops, isCached := t.nextHops[n]
+	if !isCached {
+		for _, use := range n.listNextHops() {
+			putInMap(&nextHops, use.address, true)
+		}
+		putInMap(&t.nextHops, n, nextHops)
+	}
+	if nextHops[address] {
 		return newConflict(path.String(), address, "is the dhcp.gateway or a next hop of network %q", n.ID)
 	}
 	return nil

@@ -47,7 +47,7 @@ func (t *transaction) assignPortTenant(port *Port, network *Network, isStated bo
 		return newConflict("allowed_address_pairs", port.listPairPrefixes()[0], "would let the port use the addresses of other tenants in network %q, whose trusted_tenants lacks its tenant", network.ID)
 	}
 	for index, ip := range port.ListAddresses() {
-		if err := network.checkNextHop(newElementField("ips", index, ""), ip); err != nil {
+		if err := t.checkNextHop(network, newElementField("ips", index, ""), ip); err != nil {
 			return err
 		}
 	}

@@ -43,5 +43,5 @@ func (t *transaction) claimGatewayIPs(router *Router, network *Network) (err *Er
 		return err
 	}
 	path := newElementField("gateway.ips", int(gateway.ipv6.positions[0]), "")
-	return cmp.Or(t.claimIPv6(path, network, ip, entry.GetFloatingMAC(gateway.IP)), network.checkNextHop(path, ip.Addr()))
+	return cmp.Or(t.claimIPv6(path, network, ip, entry.GetFloatingMAC(gateway.IP)), t.checkNextHop(network, path, ip.Addr()))
 }

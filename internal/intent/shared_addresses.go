@@ -87,9 +87,16 @@ func (t *transaction) checkSharedAddresses(current *operation) *Error {
 	if t.isUntrustedPort(port) {
 		return t.checkForeignIPs(port, old, network)
 	}
-	oldPairs := old.listPairPrefixes()
-	for index, pair := range port.listPairPrefixes() {
-		if t.admitsOtherTenants(network) && t.reservesPair(network, pair) && !slices.Contains(oldPairs, pair) {
+	oldPairs, pairs := old.listPairPrefixes(), port.listPairPrefixes()
+	order := make([]int, len(pairs))
+	for index := range order {
+		order[index] = index
+	}
+	if t.GetFeatureVersion() >= FeatureVersion6 { // The check of a prefix covers the narrower ones.
+		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(pairs[a].Bits(), pairs[b].Bits()) })
+	}
+	for _, index := range order {
+		if pair := pairs[index]; t.admitsOtherTenants(network) && t.reservesPair(network, pair) && !slices.Contains(oldPairs, pair) {
 			if err := t.checkPairPrefix(newElementField("allowed_address_pairs", index, "cidr"), network.Number, pair); err != nil {
 				return err
 			}

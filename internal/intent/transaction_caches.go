@@ -12,6 +12,8 @@ import (
 type tableCaches struct {
 	// decoded has the results of findSharedResource.
 	decoded map[storedName]Resource
+	// nextHops has the addresses of listNextHops for each form that has been asked.
+	nextHops map[*Network]map[netip.Addr]bool
 	// slotBitmaps is indexed by hypervisor number.
 	slotBitmaps map[uint32]*slotBitmap
 }

@@ -3,7 +3,7 @@ package pagetree
 import "errors"
 
 // accessBytes is what a lookup, or a step of an iteration, counts for beside the bytes of its item.
-const accessBytes = 32
+const accessBytes = 128
 
 // ErrReadLimit is the value with which a read panics once it exceeds Meter.Limit. The tree is unchanged.
 var ErrReadLimit = errors.New("the reads exceed the limit of their meter")
