@@ -17,6 +17,12 @@ Stopping at every disputed entry would have been simpler, but any tenant of a mi
 
 **Stale plans.** Releases 4 and 5 may also have acknowledged an upload [through a stale plan](speculation-read-sets.md). A replica keeps the state at the last slice of such a release's upload, and the changes since. If the commit then fails in the meter of the view changes, it passed at that state, and no change was one that the proposer would have noticed, the replica applies it as the proposer did. If the provider network has changed and the rest cannot be shown, it stops. Before feature version 6, this release proposes a transaction that could mislead those replicas as one entry.
 
+A second tester (a model) broke three things in that fix:
+
+- The upgrade revived an upload that release 5 had dropped at a restart, and so rejected a later write that had been acknowledged without it, on all replicas alike. The log shows the proposer's first outcome, and not the state on which later entries were answered. A replica now executes the rest of its stored log on both states first, and stops if an outcome differs (`TestStalePlanIsAppliedOnlyIfNoLaterEntryDependsOnIt`). Entries that it receives after its start are not compared.
+- `force-quorum` replayed the log without the previous release and without the flag, and so could not pass such an entry (`TestForcedQuorumKeepsTheOutcomeOfAnEarlierRelease`).
+- With writes of the upload's own tenant, the witness cannot decide, and an upgraded majority stops at once. That is open: the earlier release records neither the base of its speculation nor its answer.
+
 **Tests.** `TestEachReleaseComputesTheSameCostsOutcomesAndState` builds the state machine of releases 2 to 5 from the history, and probes generated transactions at the edge of each budget. `TestUpgradeKeepsTheOutcomeOnWhichReleases4And5Disagree`, `TestMembersOfRelease4AndThisReleaseAgreeWhicheverProposes` and `TestControllerThatCannotTellTheReleaseStopsUntilTheOperatorDecides` run the released binaries. `TestCommitThatAnEarlierReleaseHasAcknowledgedThroughAStalePlanIsApplied` covers the plans.
 
 **Cost.** At feature version 4, a cluster with provider networks and address pairs that does not come from release 5 executes each transaction twice, and large ones one at a time. That check precedes the proposal, so a concurrent write can still divide a member of release 4 from the others until it is upgraded.

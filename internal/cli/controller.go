@@ -89,7 +89,7 @@ calls in progress and exits.`,
 	flags.StringToStringVar(&config.PeerRoutes, "peer-route", nil, "dial a member at another peer address, as `NAME=HOST:PORT`")
 	flags.Uint32Var(&auditMebibytes, "audit-log-max-size", 4096, "`MiB` at which the audit log is renamed to FILE.old, replacing the previous one; 0 means no limit")
 	flags.StringVar(&auditFile, "audit-log", "", "append audit records to this `file` as JSON, instead of to the log")
-	addDisputedEntryFlag(flags, &config)
+	config.DisputedEntries = addDisputedEntryFlag(flags)
 	addTuningFlags(flags, &config)
 	addCredentialFlags(flags, &files)
 	logWriter = addDaemonFlags(command)

@@ -9,17 +9,17 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/nalora-cloud/holdfast/internal/controller"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 )
 
 // decisionsValue is the pflag.Value of --disputed-entry.
 type decisionsValue map[uint64]intent.Decision
 
-func addDisputedEntryFlag(flags *pflag.FlagSet, config *controller.Config) {
-	config.DisputedEntries = decisionsValue{}
-	flags.Var(decisionsValue(config.DisputedEntries), "disputed-entry",
+func addDisputedEntryFlag(flags *pflag.FlagSet) map[uint64]intent.Decision {
+	decisions := decisionsValue{}
+	flags.Var(decisions, "disputed-entry",
 		"the outcome, applied or rejected, of an earlier release's log entry at which the controller has stopped; may be repeated")
+	return decisions
 }
 
 func (decisionsValue) Type() string { return "INDEX=OUTCOME" }

@@ -18,6 +18,7 @@ func newForceQuorumCommand() *cobra.Command {
 	var options consensus.ForceOptions
 	var files pki.Files
 	var confirmed bool
+	var decisions map[uint64]intent.Decision
 	command := &cobra.Command{
 		Use:   "force-quorum",
 		Short: "Make a stopped controller the only voter of a new cluster incarnation",
@@ -47,7 +48,11 @@ Afterwards stop all others, start them with empty data directories, and run
 			if err != nil {
 				return err
 			}
-			options.Machine = statemachine.SkippingMachine{Machine: statemachine.New(), DataDirectory: dataDirectory}
+			options.NewMachine = func(provenance consensus.Provenance) consensus.SkippingMachine {
+				machine := statemachine.New()
+				machine.SetUpgrade(statemachine.Upgrade{Provenance: provenance, Decisions: decisions})
+				return statemachine.SkippingMachine{Machine: machine, DataDirectory: dataDirectory}
+			}
 			options.DialerAdapter = sockets.GetNetwork(command.Context()).AdaptDialer
 			silentNames, err := consensus.ForceQuorum(dataDirectory, options)
 			switch {
@@ -66,9 +71,8 @@ Afterwards stop all others, start them with empty data directories, and run
 		},
 	}
 	flags := command.Flags()
-	// The command leaves its record in the data directory. --runtime-directory is accepted for existing scripts.
-	addDirectoryFlags(flags, &dataDirectory, new(string))
-	flags.Lookup("runtime-directory").Hidden = true
+	addDirectoryFlags(flags, &dataDirectory, &options.RuntimeDirectory)
+	decisions = addDisputedEntryFlag(flags)
 	flags.StringVar(&options.ClusterID, "cluster-id", "", "`ID` of the new incarnation; it must differ from all earlier ones")
 	flags.BoolVar(&confirmed, "accept-data-loss", false, "confirm that changes that are not on this disk may be lost")
 	flags.StringSliceVar(&options.LostNames, "lost", nil, "`controllers` that reported a better log and whose disks have been lost since")

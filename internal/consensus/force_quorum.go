@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nalora-cloud/holdfast/internal/consensus/replica"
 	"github.com/nalora-cloud/holdfast/internal/consensus/schema"
 	"github.com/nalora-cloud/holdfast/internal/consensus/transport"
@@ -38,8 +40,10 @@ type ForceOptions struct {
 	LostNames []string
 	// Command, if set, is committed as the first entry of the new incarnation.
 	Command []byte
-	// Machine, if set, must be empty. The new incarnation then starts from its checkpoint, and reuses no index of a lost entry.
-	Machine SkippingMachine
+	// NewMachine, if set, returns an empty machine. The new incarnation then starts from its checkpoint, and reuses no index of a lost entry.
+	NewMachine func(Provenance) SkippingMachine
+	// RuntimeDirectory is as in Config. It is only read.
+	RuntimeDirectory string
 }
 
 // ForceQuorum makes the stopped member that owns the data directory the only voter
@@ -52,6 +56,7 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 	if err := validateClusterID(options.ClusterID); err != nil {
 		return nil, err
 	}
+	evidence := readReleaseEvidence(vfs.Default, dataDirectoryPath, options.RuntimeDirectory)
 	err = rewriteDataDirectory(dataDirectoryPath, dataDirectoryPath, func(directory *dataDirectory) (*replica.Write, error) {
 		write, err := replica.ForceQuorum(directory.disk, options.ClusterID, replica.NewID(rand.Uint64()))
 		if err != nil {
@@ -79,10 +84,14 @@ func ForceQuorum(dataDirectoryPath string, options ForceOptions) (silentNames []
 				return nil, fmt.Errorf("%w: %s follows a leader", ErrHasQuorum, report.Name)
 			}
 		}
-		if err := replica.CheckBestLog(directory.disk, reports, options.LostNames); err != nil || options.Machine == nil {
+		if err := replica.CheckBestLog(directory.disk, reports, options.LostNames); err != nil || options.NewMachine == nil {
 			return write, err
 		}
-		return write, directory.skipIndexes(write, options.Machine)
+		provenance, err := directory.loadProvenance(evidence)
+		if err != nil {
+			return nil, err
+		}
+		return write, directory.skipIndexes(write, options.NewMachine(provenance))
 	})
 	if errors.Is(err, errUnknownRewrite) {
 		err = fmt.Errorf("%w; repeat the command here with a new cluster ID, or never start a controller on %s if you force the quorum elsewhere", err, dataDirectoryPath)

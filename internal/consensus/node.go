@@ -63,8 +63,8 @@ type Node struct {
 	leadership                 atomic.Pointer[Leadership]
 	suspects                   atomic.Pointer[suspectList]
 	// silentSeeds is a set of strings.
-	silentSeeds     sync.Map
-	previousRelease int
+	silentSeeds sync.Map
+	provenance  Provenance
 }
 
 // Start opens the data directory and runs the node. It waits neither for a
@@ -143,7 +143,7 @@ func Start(config Config) (*Node, error) {
 func (n *Node) openStorage() (*replica.Record, error) {
 	options := logstore.Options{FileSystem: n.config.FileSystem, Logger: n.config.Logger, OnFailure: n.fail}
 	machine, _ := n.config.StateMachine.(IncrementalMachine)
-	evidence := readReleaseEvidence(&n.config)
+	evidence := readReleaseEvidence(n.config.FileSystem, n.config.DataDirectory, n.config.RuntimeDirectory)
 	directory, err := openDataDirectory(n.config.DataDirectory, options, n.shouldReplaceDirectory, machine)
 	if err != nil {
 		return nil, err
@@ -151,7 +151,7 @@ func (n *Node) openStorage() (*replica.Record, error) {
 	if owner := directory.disk.State.Name; owner != "" && owner != n.config.Name {
 		return nil, errors.Join(fmt.Errorf("data directory %s belongs to member %q, not %q", directory.path, owner, n.config.Name), directory.close())
 	}
-	if n.previousRelease, err = directory.updatePreviousRelease(evidence); err != nil {
+	if n.provenance, err = directory.loadProvenance(evidence); err != nil {
 		return nil, errors.Join(err, directory.close())
 	}
 	directory.selectIncrements()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"strconv"
 	"strings"
 
@@ -22,9 +23,32 @@ const previousReleaseFileName = "previous-release"
 // IsFromEarlierRelease reports whether release 5 or an earlier one has proposed e. Their nonces are odd.
 func (e *Entry) IsFromEarlierRelease() bool { return e.Nonce%2 == 1 }
 
-// GetPreviousRelease returns the last release before this one that ran on the data
-// directory: 5, or 4 for any earlier one. It is 0 if there was none, or if that is unknown.
-func (n *Node) GetPreviousRelease() int { return n.previousRelease }
+// Provenance is what a data directory shows about the outcomes of an earlier release's entries.
+type Provenance struct {
+	// PreviousRelease is the last release before this one that ran on the data
+	// directory: 5, or 4 for any earlier one. It is 0 if there was none, or if that is unknown.
+	PreviousRelease int
+	// ScanEntries iterates from firstIndex over the log as it was when the directory was opened, unless it has been truncated since.
+	ScanEntries func(firstIndex uint64) iter.Seq[Entry]
+}
+
+// GetProvenance may precede the start of the node.
+func (n *Node) GetProvenance() Provenance { return n.provenance }
+
+func (d *dataDirectory) loadProvenance(evidence releaseEvidence) (Provenance, error) {
+	release, err := d.updatePreviousRelease(evidence)
+	lastIndex := d.disk.State.LastIndex
+	return Provenance{PreviousRelease: release, ScanEntries: func(firstIndex uint64) iter.Seq[Entry] {
+		return func(yield func(Entry) bool) {
+			for index := firstIndex; index <= lastIndex; index++ {
+				stored, err := d.log.ReadEntries(index, index+1, replayBatchBytes)
+				if err != nil || !yield(appendDecodedEntries(nil, stored)[0]) {
+					return
+				}
+			}
+		}
+	}}, err
+}
 
 // releaseEvidence is what the directories show before this process writes to them.
 type releaseEvidence struct {
@@ -33,12 +57,11 @@ type releaseEvidence struct {
 	clock   logstore.RecordClock
 }
 
-func readReleaseEvidence(config *Config) releaseEvidence {
-	logDirectory := config.FileSystem.PathJoin(config.DataDirectory, logDirectoryName)
-	return releaseEvidence{logstore.HasRing(config.FileSystem, logDirectory), logstore.ReadRecordClock(config.RuntimeDirectory)}
+func readReleaseEvidence(fileSystem vfs.FS, dataDirectory, runtimeDirectory string) releaseEvidence {
+	return releaseEvidence{logstore.HasRing(fileSystem, fileSystem.PathJoin(dataDirectory, logDirectoryName)), logstore.ReadRecordClock(runtimeDirectory)}
 }
 
-// updatePreviousRelease returns the result of GetPreviousRelease, after it has stored it.
+// updatePreviousRelease returns Provenance.PreviousRelease, after it has stored it.
 func (d *dataDirectory) updatePreviousRelease(evidence releaseEvidence) (release int, err error) {
 	fileSystem := d.options.FileSystem
 	path := fileSystem.PathJoin(d.path, previousReleaseFileName)

@@ -133,7 +133,7 @@ func runOnce(ctx context.Context, config Config, nextReplacementAt time.Time) er
 	if c.node == nil {
 		return err
 	}
-	c.machine.SetUpgrade(statemachine.Upgrade{PreviousRelease: c.node.GetPreviousRelease(), Decisions: config.DisputedEntries})
+	c.machine.SetUpgrade(statemachine.Upgrade{Provenance: c.node.GetProvenance(), Decisions: config.DisputedEntries})
 	datagramSocket := openDatagramSocket(network, &config, sockets.agent)
 	c.sessionServer = session.NewServer(session.Config{
 		DatagramSocket: datagramSocket, Backup: c.newBackupConfig(datagramSocket), Egress: egressScheduler,

@@ -8,6 +8,7 @@ import (
 	holdfastv1 "github.com/nalora-cloud/holdfast/api/holdfast/v1"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // After the first, each of these transactions costs less in release 4 than in release 5.
@@ -98,6 +99,19 @@ func TestCommitThatAnEarlierReleaseHasAcknowledgedThroughAStalePlanIsApplied(t *
 			require.Equal(t, test.expected, describeOutcome(t, applyFrom(state, test.origin, intent.NewCommitUploadCommand(uploadIndex, nil))))
 		})
 	}
+}
+
+func TestUploadOfAnEarlierReleaseThatRacesWithItsOwnTenantStopsNoReplica(t *testing.T) {
+	knownbug.ExpectFailure(t, "cannot be determined", func(t *testing.T) {
+		earlier, race := intent.Origin{IsEarlierRelease: true, Release: intent.Release5}, newFloatingIPRace(t, intent.FeatureVersion5)
+		encoded, err := intent.NewTransactionCommand(race.request).MarshalVT()
+		require.NoError(t, err)
+		uploadIndex := applyFrom(race.state, earlier, intent.NewUploadSliceCommand(intent.SplitUpload(encoded)[0])).CompletedUpload
+		applyInBatches(t, race.state, parseRequest(t, `port: {id: own, network: web, mac: "02:00:00:00:07:03"}`).Operations)
+		applyInBatches(t, race.state, race.balancer.Operations)
+		race.limits.applyTo(race.state)
+		require.NoError(t, applyFrom(race.state, earlier, intent.NewCommitUploadCommand(uploadIndex, nil)).Fatal)
+	})
 }
 
 func TestUploadMayMisleadAnEarlierReleaseOnlyBeforeFeatureVersion6(t *testing.T) {

@@ -69,6 +69,8 @@ type Outcome struct {
 	CompletedUpload uint64
 	// Speculated is nil unless a CommitUpload has used a speculation. Replicas may differ in it.
 	Speculated *Speculated
+	// HasStalePlan says that the entry exceeds a budget, and was applied because its proposer, of an earlier release, has missed that.
+	HasStalePlan bool
 	// Fatal wraps ErrUnsupported or ErrDisputed. The entry was not applied, and the replica
 	// would diverge if it continued.
 	Fatal error

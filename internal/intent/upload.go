@@ -199,6 +199,7 @@ func (s *State) applyCommitUpload(index uint64, logTime time.Time, commit *Commi
 		_ = s.transaction.begin(&s.current, speculation.takePrepared()) // isExecutable excludes an error.
 		outcome.Changes, err, outcome.Fatal = s.executeTransaction(origin, witness)
 		outcome.Cost = s.transaction.getCost(err == nil)
+		outcome.HasStalePlan = err == nil && s.transaction.accounting == accountingWithoutBudgets && origin.Decision == ""
 		outcome.SettingsChanged = s.endObsoleteMaintenance(outcome.Changes) // A transaction with a plan writes no hypervisor.
 		return err
 	})

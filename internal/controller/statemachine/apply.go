@@ -233,7 +233,14 @@ func stopApplying(cause error) {
 
 func (m *Machine) executeCommand(entry consensus.Entry, prepared *intent.Prepared) intent.Outcome {
 	prepared.Origin = m.upgrade.getOrigin(&entry)
+	var before *intent.Snapshot
+	if prepared.Origin.IsEarlierRelease && prepared.IsCommitUpload() {
+		before = m.state.Snapshot()
+	}
 	outcome := m.state.StartPrepared(entry.Index, entry.Time, prepared)
+	if outcome.HasStalePlan {
+		outcome.Fatal = m.upgrade.checkLaterEntries(&entry, before, m.state.Snapshot())
+	}
 	if outcome.Fatal != nil {
 		stopAtDispute(entry.Index, outcome.Fatal)
 		stopApplying(outcome.Fatal)

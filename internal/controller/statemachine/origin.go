@@ -11,8 +11,8 @@ import (
 
 // Upgrade has what decides the outcomes of an earlier release's entries. Its zero value knows nothing.
 type Upgrade struct {
-	// PreviousRelease is that of intent.Origin. A cluster spans two releases, so it has proposed all those entries.
-	PreviousRelease int
+	// A cluster spans two releases, so its PreviousRelease has proposed all those entries.
+	consensus.Provenance
 	// Decisions is indexed by log index.
 	Decisions map[uint64]intent.Decision
 }
@@ -25,6 +25,41 @@ func (u *Upgrade) getOrigin(entry *consensus.Entry) intent.Origin {
 		return intent.Origin{}
 	}
 	return intent.Origin{IsEarlierRelease: true, Release: u.PreviousRelease, Decision: u.Decisions[entry.Index]}
+}
+
+// checkLaterEntries follows an entry that was applied only because its proposer had a stale plan. A restarted replica of that release
+// has dropped it, and may have acknowledged later entries on that state. So none of them may depend on which state is right.
+func (u *Upgrade) checkLaterEntries(entry *consensus.Entry, before, after *intent.Snapshot) error {
+	if u.ScanEntries == nil {
+		return nil
+	}
+	applyEntry := func(state *intent.State, entry *consensus.Entry, origin intent.Origin) (isAccepted, isFatal bool) {
+		var command *intent.Command
+		if entry.Command != nil {
+			var err error
+			if command, err = decodeCommand(entry.Command); err != nil {
+				return false, true
+			}
+		}
+		var prepared intent.Prepared
+		prepared.Prepare(command)
+		prepared.Origin = origin
+		outcome := state.ApplyPrepared(entry.Index, entry.Time, &prepared)
+		return outcome.Result.GetError() == nil, outcome.Fatal != nil
+	}
+	dropped, kept := before.Fork(), after.Fork()
+	applyEntry(dropped, entry, intent.Origin{IsEarlierRelease: true, Decision: intent.DecisionRejected})
+	for later := range u.ScanEntries(entry.Index + 1) {
+		isAccepted, isFatal := applyEntry(kept, &later, u.getOrigin(&later))
+		if isFatal {
+			break // The machine stops there.
+		}
+		if wasAccepted, _ := applyEntry(dropped, &later, u.getOrigin(&later)); wasAccepted != isAccepted && later.IsFromEarlierRelease() {
+			return fmt.Errorf("log entry %d exceeds a budget, but an earlier release has acknowledged it, and drops it at a restart; "+
+				"the outcome of entry %d depends on it, and %w", entry.Index, later.Index, intent.ErrDisputed)
+		}
+	}
+	return nil
 }
 
 // stopAtDispute stops the node if err is from an entry whose outcome it would have to guess.

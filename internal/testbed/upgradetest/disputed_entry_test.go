@@ -3,6 +3,7 @@ package upgradetest
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -111,6 +112,21 @@ func TestControllerThatCannotTellTheReleaseStopsUntilTheOperatorDecides(t *testi
 
 	controller.Kill()
 	controller.Command = append(controller.Command, "--disputed-entry", decision)
+	d.startController(d.current)
+	d.requireBinding(true)
+}
+
+func TestForcedQuorumKeepsTheOutcomeOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	d := startDispute(t, release.FourthCommit, 1)
+	_, err := d.Commit(d.ctx, putProviderPort("hv-0"))
+	require.NoError(t, err)
+	d.replaceController(0, d.current)
+	controller := d.Controllers[0]
+	controller.Kill()
+	output, err := exec.Command(d.current, "controller", "force-quorum", "--accept-data-loss", "--cluster-id=forced",
+		"--data-directory", controller.DataDirectory, "--runtime-directory", controller.RuntimeDirectory).CombinedOutput()
+	require.NoError(t, err, string(output))
 	d.startController(d.current)
 	d.requireBinding(true)
 }
