@@ -25,10 +25,10 @@ import (
 )
 
 // addSLAACMachine returns a machine that has configured its address and its default route from an advertisement.
-func (s *site) addSLAACMachine(t *testing.T, hostIndex int, network, address, prefix string, groups ...string) *machine {
-	m := s.createMachine(t, hostIndex, network, address, groups...)
+func (s *site) addSLAACMachine(t *testing.T, network, address, prefix string, groups ...string) *machine {
+	m := s.createMachine(t, 0, network, address, groups...)
 	m = m.withIPv6(t, entry.IPv6{High: entry.NewIPv6(netip.MustParseAddr(prefix)).High, Low: parseMAC(m.port.Mac).ComputeInterfaceID()}.Addr())
-	s.plugMachine(t, m, hostIndex)
+	s.plugMachine(t, m, 0)
 	m.waitForText(t, "ip -6 address show dev eth0 -tentative", m.ip.String()+"/64", true)
 	m.waitForText(t, "ip -6 route show default", "proto ra", true)
 	m.waitForLinkLocal(t)
@@ -59,7 +59,7 @@ func testSLAAC(t *testing.T) {
 	s.addDualStackTenant(t)
 	options := &holdfastv1.DHCP{LeaseSeconds: lifetime, Mtu: 1380, DnsServers: []string{"2001:db8:53::2", "2001:db8:53::1"}}
 	s.applyIntent(t, intenttest.Put(newDualStackNetwork(1, &holdfastv1.Subnet{Ipv6AddressMode: "slaac", Dhcp: options})))
-	guest := s.addSLAACMachine(t, 0, "red-1", "10.0.1.10", "2001:db8:1::", "open6")
+	guest := s.addSLAACMachine(t, "red-1", "10.0.1.10", "2001:db8:1::", "open6")
 	near, far := s.addIPv6Machine(t, 1, "red-1", "10.0.1.11", "open6"), s.addIPv6Machine(t, 1, "red-2", "10.0.2.11", "open6")
 	routerIP := getLinkLocal("02:00:0a:00:01:01")
 	require.Regexp(t, "default via "+routerIP.String()+" .* mtu 1380", guest.MustRun(t, "ip -6 route show default"))
@@ -218,7 +218,7 @@ func TestDHCPv6(t *testing.T) {
 	client.requireLease(t, server, guest.ip, 600, layers.DHCPv6MsgTypeRenew, layers.DHCPv6MsgTypeRebind)
 	require.Equal(t, []byte{0, 0}, client.exchangeMessage(t, server, layers.DHCPv6MsgTypeRelease)[layers.DHCPv6OptStatusCode])
 
-	stateless := s.addSLAACMachine(t, 0, "red-2", "10.0.2.10", "2001:db8:2::", "open6")
+	stateless := s.addSLAACMachine(t, "red-2", "10.0.2.10", "2001:db8:2::", "open6")
 	client.socket, server = stateless.openDHCPv6Socket(t)
 	require.Equal(t, dnsServer.AsSlice(), client.exchangeMessage(t, server, layers.DHCPv6MsgTypeInformationRequest)[layers.DHCPv6OptDNSServers])
 

@@ -45,7 +45,7 @@ func TestIPv6ProviderNetwork(t *testing.T) {
 func testIPv6ProviderNetwork(t *testing.T) {
 	s := newProviderSite(t)
 	router, remote := s.addProviderIPv6(t, "slaac")
-	own := s.addSLAACMachine(t, 0, "public", "198.51.100.20", "2001:db8:100::", "open6")
+	own := s.addSLAACMachine(t, "public", "198.51.100.20", "2001:db8:100::", "open6")
 	// The physical router advertises nothing, so the default route is the agent's.
 	own.requireConnection(t, remote, 80)
 	router.requireConnection(t, own, 80)

@@ -23,7 +23,7 @@ func testLinkLocalAlias(t *testing.T) {
 	const routerMAC = "02:00:00:00:ff:01"
 	s := newProviderSite(t)
 	router, remote := s.addProviderIPv6(t, "slaac")
-	own := s.addSLAACMachine(t, 0, "public", "198.51.100.20", "2001:db8:100::", "open6")
+	own := s.addSLAACMachine(t, "public", "198.51.100.20", "2001:db8:100::", "open6")
 	s.applyIntent(t, newGroup("blue", "blue", &holdfastv1.SecurityRule{Direction: "egress", IpVersion: 6}, &holdfastv1.SecurityRule{Direction: "ingress", IpVersion: 6})...)
 	addForeignMachine := func(address, mac string) *machine {
 		added := s.createMachine(t, 0, "public", address, "blue")
