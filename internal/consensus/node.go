@@ -111,6 +111,7 @@ func Start(config Config) (*Node, error) {
 	n.replica = replica.New(replica.Config{
 		Name:                config.Name,
 		Host:                host{n},
+		FollowsRelease4:     n.provenance.PreviousRelease == 4,
 		Random:              rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger:              config.Logger,
 		DisableFastElection: config.DisableFastElection,

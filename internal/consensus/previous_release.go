@@ -23,6 +23,9 @@ const previousReleaseFileName = "previous-release"
 // IsFromEarlierRelease reports whether release 5 or an earlier one has proposed e. Their nonces are odd.
 func (e *Entry) IsFromEarlierRelease() bool { return e.Nonce%2 == 1 }
 
+// IsFromSuccessorOfRelease4 reports whether this release has proposed e, on a data directory that release 4 has run on last.
+func (e *Entry) IsFromSuccessorOfRelease4() bool { return e.Nonce%4 == 2 }
+
 // Provenance is what a data directory shows about the outcomes of an earlier release's entries.
 type Provenance struct {
 	// PreviousRelease is the last release before this one that ran on the data

@@ -22,6 +22,7 @@ var ErrDisputed = errors.New("the outcome that it had there cannot be determined
 type Origin struct {
 	IsEarlierRelease bool
 	// Release is the number of that release, or 0 if it is unknown. Release4 includes those before it.
+	// Without IsEarlierRelease, Release4 says that members of that release may execute the entry too, and so selects their charges.
 	Release int
 	// Decision is the operator's for this entry.
 	Decision Decision
@@ -59,7 +60,7 @@ func (s *Snapshot) mayDispute(origin Origin) bool {
 
 // selectAccounting returns the accounting for the first execution of an entry from origin.
 func (s *Snapshot) selectAccounting(origin Origin) accounting {
-	if s.mayDispute(origin) && s.GetFeatureVersion() == FeatureVersion4 && origin.Release == Release4 && origin.Decision == "" {
+	if s.GetFeatureVersion() == FeatureVersion4 && origin.Release == Release4 && origin.Decision == "" {
 		return accountingOfRelease4
 	}
 	return accountingOfFeatureVersion

@@ -44,8 +44,9 @@ func TestEntryOnWhichReleasesDisagreeGetsTheOutcomeOfItsProposer(t *testing.T) {
 		require.True(t, state.Peek().MayDivideReleases(request))
 		findLeastLimits(state, release4, request, 0, 1, 2).applyTo(state)
 		for origin, expected := range map[intent.Origin]intent.Decision{
-			{}:       intent.DecisionRejected,
-			release4: intent.DecisionApplied,
+			{}:                         intent.DecisionRejected,
+			release4:                   intent.DecisionApplied,
+			{Release: intent.Release4}: intent.DecisionApplied,
 			{IsEarlierRelease: true, Release: intent.Release5}:          intent.DecisionRejected,
 			{IsEarlierRelease: true}:                                    "stopped",
 			{IsEarlierRelease: true, Decision: intent.DecisionApplied}:  intent.DecisionApplied,

@@ -64,6 +64,9 @@ type Host interface {
 
 // Config configures a Replica.
 type Config struct {
+	// FollowsRelease4 marks the proposals of a member whose peers may run release 4.
+	FollowsRelease4 bool
+
 	Name                string
 	Host                Host
 	Random              *rand.Rand
@@ -88,7 +91,7 @@ type Config struct {
 // Replica is one member's protocol state.
 type Replica struct {
 	Config
-	// nonce identifies this process, so that answers to an earlier one are ignored. It is even, and those of release 5 and earlier are odd.
+	// nonce identifies this process, so that answers to an earlier one are ignored. It is even, and those of release 5 and earlier are odd. Bit 1 is FollowsRelease4.
 	nonce uint64
 
 	// realNow is monotonic time. now excludes the stalls of this process, so that
@@ -131,7 +134,10 @@ type Replica struct {
 // New returns a replica at time 0. It takes ownership of disk. record is nil
 // if the runtime directory holds none.
 func New(config Config, disk Disk, record *Record) *Replica {
-	r := &Replica{Config: config, nonce: config.Random.Uint64()&^1 | 2}
+	r := &Replica{Config: config, nonce: config.Random.Uint64()&^3 | 4}
+	if config.FollowsRelease4 {
+		r.nonce |= 2
+	}
 	r.recovery.Replica, r.upstream.Replica, r.tree.Replica = r, r, r
 	r.peersByName, r.peersByID = map[string]*peer{}, map[uint64]*peer{}
 	r.self, r.verdictCounts = r.getPeer(config.Name), map[health.Cause]uint64{}

@@ -21,7 +21,9 @@ type Upgrade struct {
 func (m *Machine) SetUpgrade(upgrade Upgrade) { m.upgrade = upgrade }
 
 func (u *Upgrade) getOrigin(entry *consensus.Entry) intent.Origin {
-	if !entry.IsFromEarlierRelease() {
+	if entry.IsFromSuccessorOfRelease4() {
+		return intent.Origin{Release: intent.Release4}
+	} else if !entry.IsFromEarlierRelease() {
 		return intent.Origin{}
 	}
 	return intent.Origin{IsEarlierRelease: true, Release: u.PreviousRelease, Decision: u.Decisions[entry.Index]}

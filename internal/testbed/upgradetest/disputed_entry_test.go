@@ -1,10 +1,12 @@
 package upgradetest
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -129,4 +131,26 @@ func TestForcedQuorumKeepsTheOutcomeOfAnEarlierRelease(t *testing.T) {
 	require.NoError(t, err, string(output))
 	d.startController(d.current)
 	d.requireBinding(true)
+}
+
+func TestMembersOfRelease4AndThisReleaseAgreeWhileTheBudgetChanges(t *testing.T) {
+	t.Parallel()
+	d := startDispute(t, release.FourthCommit, 3)
+	d.replaceController(0, d.current)
+	ctx, stop := context.WithCancel(d.ctx)
+	var changer sync.WaitGroup
+	defer changer.Wait()
+	defer stop()
+	changer.Go(func() {
+		quotas := holdfastv1connect.NewQuotaServiceClient(d.HTTPClient, d.Controllers[1].GetAPIURL())
+		for count := uint64(0); ctx.Err() == nil; count++ {
+			_, _ = quotas.SetQuota(ctx, connect.NewRequest(&holdfastv1.SetQuotaRequest{Name: intent.BudgetViewChanges, Action: &holdfastv1.SetQuotaRequest_Limit{Limit: 2 + count%2*1000}}))
+		}
+	})
+	for range 100 {
+		_, err := d.dialController(d.Controllers[0]).Apply(d.ctx, connect.NewRequest(intenttest.NewRequest(putProviderPort("hv-0"))))
+		d.requireBinding(err == nil)
+		_, err = d.dialController(d.Controllers[1]).Apply(d.ctx, connect.NewRequest(intenttest.NewRequest(putProviderPort(""))))
+		require.NoError(t, err)
+	}
 }
