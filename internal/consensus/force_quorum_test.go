@@ -83,7 +83,7 @@ func TestStartRemovesOnlyTheCheckpointOfAnInterruptedForcedQuorum(t *testing.T) 
 	require.ElementsMatch(t, expectedNames, listFiles())
 
 	member.stop()
-	_, err := ForceQuorum(member.config.DataDirectory, ForceOptions{ClusterID: "forced", Machine: skippingMachine{&listMachine{t: t, lastIndex: 1}}})
+	_, err := ForceQuorum(member.config.DataDirectory, ForceOptions{ClusterID: "forced", NewMachine: func(Provenance) SkippingMachine { return skippingMachine{&listMachine{t: t, lastIndex: 1}} }})
 	require.NoError(t, err)
 	member.start()
 	c.checkConvergence()
