@@ -40,16 +40,18 @@ type IPv6LocalNeighbor struct {
 	IP      IPv6
 	MAC     MAC
 	Owner   Owner
+	// NamesOwner is set from feature version 6: the packets from IP to other ports carry Owner.
+	NamesOwner bool
 }
 
 // Encode returns the entry.
 func (n IPv6LocalNeighbor) Encode() Entry {
-	return newWideEntry(KindIPv6LocalNeighbor, uint64(n.Network)<<16|uint64(n.Slot), n.IP, uint64(n.Owner)<<ownerShift|uint64(n.MAC), IPv6{})
+	return newWideEntry(KindIPv6LocalNeighbor, encodeBool(n.NamesOwner)<<40|uint64(n.Network)<<16|uint64(n.Slot), n.IP, uint64(n.Owner)<<ownerShift|uint64(n.MAC), IPv6{})
 }
 
 // IPv6LocalNeighbor decodes an entry of KindIPv6LocalNeighbor.
 func (e Entry) IPv6LocalNeighbor() IPv6LocalNeighbor {
-	return IPv6LocalNeighbor{uint16(e.Key), uint32(e.Key >> 16), e.wide.Value().key, MAC(e.Value & macMask), Owner(e.Value >> ownerShift)}
+	return IPv6LocalNeighbor{uint16(e.Key), uint32(e.Key>>16) & MaxNetwork, e.wide.Value().key, MAC(e.Value & macMask), Owner(e.Value >> ownerShift), e.Key>>40&1 == 1}
 }
 
 // IPv6Interface, in PartitionRouter, is RouterInterface for a network in which the router has an IPv6 address.

@@ -50,6 +50,8 @@ const (
 	OptionAnnouncementsMeteredByTenant PipelineOptions = 1 << 37
 	// OptionMissesMeteredByPort gives each local port its own meter for the packets that the agent's miss flows report.
 	OptionMissesMeteredByPort PipelineOptions = 1 << 38
+	// OptionIPv6PeerOwnersCarried ends a provider port's IPv6 connections with the owner that an IPv6LocalNeighbor names. It requires OptionIPv6 and OptionPublicAddressesOmitted.
+	OptionIPv6PeerOwnersCarried PipelineOptions = 1 << 20
 )
 
 // Version5Options are those of every view at feature version 5. They must not change.
@@ -66,7 +68,7 @@ const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOver
 
 // Version6Options are those of every view at feature version 6. They must not change once that is released.
 const Version6Options = Version5Options | OptionIPv6PeersChecked | OptionUnparsedDropped | OptionSendersMetered |
-	OptionControlReserved | OptionAnnouncementsMeteredByTenant | OptionMissesMeteredByPort
+	OptionControlReserved | OptionAnnouncementsMeteredByTenant | OptionMissesMeteredByPort | OptionIPv6PeerOwnersCarried
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

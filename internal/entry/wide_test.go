@@ -22,7 +22,7 @@ func TestEscapedAndWideEntriesRoundTrip(t *testing.T) {
 	checkRoundTrip(t, KindNetworkMTU, Entry.NetworkMTU, NetworkMTU{576, false}, NetworkMTU{65535, true})
 	checkRoundTrip(t, KindIPv6Neighbor, Entry.IPv6Neighbor, IPv6Neighbor{}, IPv6Neighbor{maxIPv6, macMask, MaxOwner, MaxNetwork, true})
 	checkRoundTrip(t, KindLinkLocalAlias, Entry.LinkLocalAlias, LinkLocalAlias{}, LinkLocalAlias{MaxSlot, maxIPv6, macMask})
-	checkRoundTrip(t, KindIPv6LocalNeighbor, Entry.IPv6LocalNeighbor, IPv6LocalNeighbor{}, IPv6LocalNeighbor{MaxSlot, MaxNetwork, maxIPv6, macMask, MaxOwner})
+	checkRoundTrip(t, KindIPv6LocalNeighbor, Entry.IPv6LocalNeighbor, IPv6LocalNeighbor{}, IPv6LocalNeighbor{MaxSlot, MaxNetwork, maxIPv6, macMask, MaxOwner, true})
 	host := maxIPv6.AsPrefix()
 	checkRoundTrip(t, KindIPv6Interface, Entry.IPv6Interface, IPv6Interface{}, IPv6Interface{MaxNetwork, macMask})
 	checkRoundTrip(t, KindIPv6Rule, Entry.IPv6Rule, IPv6Rule{}, IPv6Rule{Rule{Egress: true, Protocol: ProtocolSCTP, Port: 65535, PortPrefixLength: 16}, host},

@@ -102,6 +102,9 @@ const (
 	shapeIPv6GatewayPort
 	shapeIPv6ProviderMember
 	shapeIPv6TenantMeter
+	shapeIPv6KeptRequest
+	shapeIPv6KeptError
+	shapeIPv6PublicSender
 )
 
 // The requests for IPv6 packets.

@@ -157,11 +157,15 @@ var ipv6DiscoveryFeature = feature{
 				return fmt.Sprintf("%s: %s is at %s", names.Network(record.Partition.Number()), record.IPv6Neighbor().IP, record.IPv6Neighbor().MAC)
 			},
 		},
-		// No switch knows the owners of all public addresses, so none uses any. Their members are in a provider network, and match any address outside.
+		// No switch knows the owners of all public addresses, so no lookup finds any. Their members are in a provider network, and match any address outside.
 		entry.KindIPv6LocalNeighbor: {
 			func(record entry.Record) flowList {
 				neighbor := record.IPv6LocalNeighbor()
-				return flowList{newWideFlow(shapeIPv6LocalNeighbor, uint64(neighbor.Network), 0, neighbor.IP, uint64(neighbor.MAC), entry.IPv6{})}
+				flows := flowList{newWideFlow(shapeIPv6LocalNeighbor, uint64(neighbor.Network), 0, neighbor.IP, uint64(neighbor.MAC), entry.IPv6{})}
+				if neighbor.NamesOwner {
+					flows[1] = newWideFlow(shapeIPv6PublicSender, uint64(neighbor.Slot), 0, neighbor.IP, uint64(neighbor.Owner), entry.IPv6{})
+				}
+				return flows
 			},
 			func(record entry.Record, names Names) string {
 				return fmt.Sprintf("%s: has %s", names.Port(record.IPv6LocalNeighbor().Slot), record.IPv6LocalNeighbor().IP)

@@ -96,7 +96,9 @@ func (c *derivation) addLocalIPv6Port(local entry.PartitionID, port *intent.Port
 	for _, ip := range port.ListIPv6Neighbors() {
 		addSource(ip.AsPrefix(), port.GetInterfaceMAC())
 		if port.HasPublicAddresses() {
-			c.addEntry(local, entry.IPv6LocalNeighbor{Slot: slot, Network: port.Network, IP: ip, MAC: port.MAC, Owner: c.computeOwner(port)}.Encode())
+			c.addEntry(local, entry.IPv6LocalNeighbor{
+				Slot: slot, Network: port.Network, IP: ip, MAC: port.MAC, Owner: c.computeOwner(port), NamesOwner: c.featureVersion >= intent.FeatureVersion6,
+			}.Encode())
 		}
 	}
 	source.IsPair = true

@@ -137,7 +137,10 @@ func emitIPv6Port(port *intent.Port, id entry.PartitionID, featureVersion uint32
 		for index, ip := range ownIPs {
 			emit(entry.IPv6Source{Slot: local.Slot, Index: uint16(index), Prefix: entry.IPv6Prefix{IP: ip, Length: 128}, MAC: guestMAC, SelectsMAC: selectsMAC}.Encode())
 			if isPublic {
-				emit(entry.IPv6LocalNeighbor{Slot: local.Slot, Network: port.Network, IP: ip, MAC: port.MAC}.Encode())
+				emit(entry.IPv6LocalNeighbor{
+					Slot: local.Slot, Network: port.Network, IP: ip, MAC: port.MAC,
+					Owner: entry.ComputeOwner(port.ID, port.Number, port.Network, port.Tenant), NamesOwner: featureVersion >= intent.FeatureVersion6,
+				}.Encode())
 			}
 		}
 		for index, pair := range pairs {

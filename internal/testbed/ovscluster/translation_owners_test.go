@@ -2,6 +2,7 @@ package ovscluster
 
 import (
 	"net/netip"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -91,4 +92,33 @@ func testTranslationsEndWithTheirOwners(t *testing.T) {
 			require.Zero(t, s.countTranslations(t, guest))
 		}))
 	}
+}
+
+// In a large table, the write that deletes a port does not wait for the deletion of its translations.
+func TestDeferredDeletionOfTranslationsSurvivesAnAgentCrash(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newGatewaySite(t, 2)
+	guest, bystander := s.addMachine(t, 1, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-2", "10.0.2.10", "red-open")
+	bystander.waitForPing(t, s.remote)
+	server, sender, port := s.outside.openEndpoint(t, remoteAddress, 5000), bystander.openEndpoint(t, bystander.ip, 5001), uint16(10_000)
+	ovstest.WaitUntil(t, "the table is large", func() bool {
+		for range 200 {
+			port++
+			_, err := sender.WriteToUDPAddrPort(nil, netip.AddrPortFrom(remoteAddress, port))
+			require.NoError(t, err)
+		}
+		entryCount, err := strconv.Atoi(strings.TrimSpace(s.hosts[0].MustRun(t, "ovs-appctl dpctl/ct-get-nconns")))
+		return err == nil && entryCount > 11_000
+	})
+	bystanderEnd := s.openTranslatedEndpoint(t, bystander, server)
+	guestEnd := s.openTranslatedEndpoint(t, guest, server)
+	version, err := s.Commit(s.ctx, intenttest.Delete(intent.KindPort, guest.port.Id))
+	require.NoError(t, err)
+	require.NoError(t, s.WaitForVersion(s.ctx, version))
+	s.Agents[0].Kill()
+	require.NoError(t, s.Agents[0].Start())
+	// The datagrams keep the entries from expiring.
+	ovstest.WaitUntil(t, "the translations are deleted", func() bool {
+		return !server.canReach(t, guestEnd, silenceDuration) && server.canReach(t, bystanderEnd, silenceDuration) && s.countTranslations(t, guest) == 0
+	})
 }
