@@ -16,4 +16,4 @@ A new interface is marked before its binding is published, so that a port with f
 
 **Cost.** One flow for each local port and three static ones, two lookups for the first packet of a datapath flow, and one more transaction and reconfiguration of `ovs-vswitchd` for each new interface, which also logs the session's state. A row that a tool replaces for the same port forwards only once the agent is back.
 
-**Open.** An existing row whose `iface-id` changes keeps its mark. `ovs-vswitchd` does not read that key, so nothing that a flow can test differs. Cached datapath flows last until the next revalidation, which the change starts.
+**Open.** An existing row whose `iface-id` changes keeps its mark. `ovs-vswitchd` does not read that key, so nothing that a flow can test differs: its monitor request names no `external_ids` of an interface. Its JSON-RPC log had neither of two IDs that an interface got, but had a value in `other_config`. Cached datapath flows last until the next revalidation, which the change starts.
