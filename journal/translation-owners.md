@@ -10,6 +10,8 @@ Whatever outdates a zone now only marks it, and a marked zone gets no claim, no 
 
 The random test has zones, an outside that remembers each port number's guest, and faults that last. It checks after every tick. It found one more bug: a connection expired between the two listings of a handover, another guest got its port number, and the target kept the first one. Such a handover now starts again with an empty zone.
 
+With 60% loss it found two more. A candidate kept a finished handover's entries although another one had claimed instead, and accepted those of a former holder while it knew a later one. The first showed in one of 300 runs of one seed, because the messages left in the order of a map. They are now sorted.
+
 My first rule kept transferred entries only if their sender had named the receiver. With 10% loss, 31 of 400 series of moves then lost all connections, because a former candidate forgets whom it has named. Its report without a holder now counts too, for 6 s, and none of the 400 loses any.
 
 ## Owners

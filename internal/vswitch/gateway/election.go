@@ -212,6 +212,8 @@ func (e *Elector) setHolder(current *state, holder entry.IP, term uint64) {
 			e.outdateZone(current)
 		} else if holder == e.tunnelIP {
 			current.predecessor, current.origin = current.holder, handoverID{}
+		} else if holder != 0 && current.origin.sender != 0 && holder != current.origin.sender {
+			e.outdateZone(current) // Another candidate has claimed instead.
 		}
 		current.hasReachedHolder, current.round, current.probeCount, current.isConfirmed = false, nil, 0, false
 	}

@@ -197,6 +197,7 @@ func (e *Elector) checkStall(now time.Time) {
 	}
 	e.lastTick, e.holdDownEnd = now, e.tickCount+holdDownAge
 	for _, current := range e.states {
+		current.isOriginComplete = false
 		if len(current.Candidates) > 1 {
 			current.isConfirmed, current.round, current.probeCount = false, nil, 0
 		} else if len(current.Former) > 0 {
@@ -349,7 +350,8 @@ func (e *Elector) HandlePacket(packet responder.Packet, now time.Time) {
 
 func (e *Elector) sendMessage(tunnelIPs []entry.IP, frame []byte) {
 	const maxOutputCount = 256
-	for part := range slices.Chunk(tunnelIPs, maxOutputCount) {
+	// The order makes a simulation repeatable.
+	for part := range slices.Chunk(slices.Sorted(slices.Values(tunnelIPs)), maxOutputCount) {
 		actions := []flow.Action{flow.SetField{Field: flow.FieldTunnelSource, Value: uint64(e.tunnelIP)}}
 		for _, tunnelIP := range part {
 			actions = append(actions, flow.SetField{Field: flow.FieldTunnelDestination, Value: uint64(tunnelIP)}, flow.Output{Port: flow.PortTunnel})
@@ -380,8 +382,8 @@ func (e *Elector) Flush() error {
 	e.startListing()
 	e.startFlush()
 	e.publishClaims()
-	for tunnelIP, reports := range e.reports {
-		for part := range slices.Chunk(reports, getItemsPerMessage[report]()) {
+	for _, tunnelIP := range slices.Sorted(maps.Keys(e.reports)) {
+		for part := range slices.Chunk(e.reports[tunnelIP], getItemsPerMessage[report]()) {
 			e.sendMessage([]entry.IP{tunnelIP}, encodeMessage(e.tunnelIP, header{Type: messageReports}, part))
 		}
 	}

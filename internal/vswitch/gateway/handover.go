@@ -186,9 +186,10 @@ func (e *Elector) handleReceipt(sequence uint32) {
 
 // advanceTransfers sends what the window admits, and with isTick repeats what has no receipt.
 func (e *Elector) advanceTransfers(isTick bool) {
-	for sequence, message := range e.unacknowledged {
-		if !isTick {
-			break
+	for _, sequence := range slices.Sorted(maps.Keys(e.unacknowledged)) {
+		message := e.unacknowledged[sequence]
+		if !isTick || message == nil {
+			continue
 		}
 		if message.age++; message.age > maxTransferSilence {
 			e.abandonTarget(message.target)

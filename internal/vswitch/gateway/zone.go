@@ -5,7 +5,7 @@ import "github.com/nalora-cloud/holdfast/internal/entry"
 // This file keeps the translations of an earlier term out of a gateway's conntrack zone: a later holder may have given their
 // port numbers to other guests. Whatever outdates the entries only marks the zone, and no claim or connection precedes its flush.
 
-// maxOriginAge lets a candidate ask three times for the end of a handover whose last report was lost.
+// maxOriginAge lets a candidate ask three times for the end of a handover whose last report was lost. It also bounds the time from that end to the claim.
 const maxOriginAge = 3 * candidateQuestionInterval
 
 // zoneState is the part of a state that concerns its conntrack zone.
@@ -14,7 +14,7 @@ type zoneState struct {
 	needsFlush, isFlushing bool
 	// origin is the handover from which the zone of a hypervisor that is not the holder has its entries, or zero.
 	origin handoverID
-	// isOriginComplete says that the sender of that handover has since given the gateway up. originTick is the tickCount of its last message.
+	// isOriginComplete says that the sender of that handover has since given the gateway up. originTick is the tickCount at which that became known, and before it that of the last connections.
 	isOriginComplete bool
 	originTick       int
 	// predecessor is the holder that this hypervisor has replaced. Only its connections may still follow the claim.
@@ -38,6 +38,10 @@ func (e *Elector) admitConnections(current *state, id handoverID) (isAdmitted, i
 	if isHolder && id.sender != current.predecessor {
 		return false, false
 	}
+	// Either the sender's term has ended, or its claim has not arrived yet.
+	if !isHolder && current.holder != 0 && current.holder != id.sender {
+		return false, true
+	}
 	if !isHolder && current.origin != id && current.origin != (handoverID{}) {
 		e.outdateZone(current)
 	}
@@ -45,14 +49,14 @@ func (e *Elector) admitConnections(current *state, id handoverID) (isAdmitted, i
 		return false, true
 	}
 	if !isHolder {
-		current.origin, current.originTick = id, e.tickCount
+		current.origin, current.originTick, current.isOriginComplete = id, e.tickCount, false
 	}
 	return true, false
 }
 
 // prepareZone reports whether the zone has only entries that a claim may keep. Those of an interrupted handover can be of any age.
 func (e *Elector) prepareZone(current *state) bool {
-	if current.origin != (handoverID{}) && !current.isOriginComplete {
+	if current.origin != (handoverID{}) && (!current.isOriginComplete || e.tickCount-current.originTick > maxOriginAge) {
 		e.outdateZone(current)
 	}
 	return !current.isZoneOutdated()
@@ -62,10 +66,14 @@ func (e *Elector) prepareZone(current *state) bool {
 func (e *Elector) observeReport(current *state, sender entry.IP, received report) {
 	// A sender that is no candidate forgets whom it has named.
 	if sender == current.origin.sender {
-		current.isOriginComplete = received.Holder == e.tunnelIP || received.Holder == 0 && (current.isOriginComplete || e.tickCount-current.originTick < maxOriginAge)
+		wasComplete := current.isOriginComplete
+		current.isOriginComplete = received.Holder == e.tunnelIP || received.Holder == 0 && (wasComplete || e.tickCount-current.originTick < maxOriginAge)
+		if current.isOriginComplete && !wasComplete {
+			current.originTick = e.tickCount
+		}
 	}
 	// Another hypervisor has claimed, and has failed before this one heard of it. No claim has the counter 0.
-	if current.holder == e.tunnelIP && received.Holder == 0 && received.Term > current.term && received.Term&(1<<termCounterWidth-1) != 0 {
+	if (current.holder == e.tunnelIP || current.isOriginComplete && sender != current.origin.sender) && received.Holder == 0 && received.Term > current.term && received.Term&(1<<termCounterWidth-1) != 0 {
 		current.term = received.Term
 		e.outdateZone(current)
 	}

@@ -136,6 +136,16 @@ func TestGatewayReturnsWithoutItsFormerTranslations(t *testing.T) {
 	}
 }
 
+func TestConnectionsOfAHandoverEndWhenAnotherCandidateClaims(t *testing.T) {
+	s := newSimulation(t, 1, 0, 1, 2)
+	target := s.hosts[2]
+	current := target.elector.states[testRouter]
+	target.translatedPorts[firstTranslatedPort] = translation{source: firstGuest}
+	current.origin, current.isOriginComplete, current.originTick = handoverID{s.hosts[0].tunnelIP, 1}, true, target.elector.tickCount
+	target.callElector(func(elector *Elector) { elector.handleClaim(current, s.hosts[1].tunnelIP, current.term+1) })
+	require.Empty(t, target.translatedPorts)
+}
+
 func TestHandoverOmitsTheConnectionsOfAFormerOwner(t *testing.T) {
 	s := newSimulation(t, 1, 0, 1)
 	s.hosts[0].openConnection(firstGuest)
@@ -189,7 +199,11 @@ func (s *simulation) injectFault() {
 
 // While two switches have the flow of the holder, neither can know the other's port numbers, so the guests then open no connection.
 func TestNoTranslationOutlivesItsTermOrOwnerUnderRandomFaults(t *testing.T) {
+	seeds := []uint64{399, 1014} // A former holder sends its connections to a candidate that knows a later one.
 	for seed := range uint64(100) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := newSimulation(t, seed, 0, 1, 2)
 			s.intentOwners[firstGuest] = 0
