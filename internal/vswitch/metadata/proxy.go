@@ -26,6 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
+	"github.com/nalora-cloud/holdfast/internal/transport/dial"
 	"github.com/nalora-cloud/holdfast/internal/vswitch"
 )
 
@@ -74,6 +75,10 @@ func NewProxy(config Config, logger *slog.Logger) *Proxy {
 	p.records.directory = config.ConnectionDirectory
 	// An idle connection that the upstream closes would fail a POST, which cannot be repeated.
 	p.transport = &http.Transport{TLSClientConfig: config.TLS, DisableCompression: true, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Second}
+	p.transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		// The transport lets a dial outlive its request, so the dialer needs its own timeout.
+		return dial.Connect(ctx, &net.Dialer{Timeout: responseTimeout}, address)
+	}
 	p.server = &http.Server{
 		Handler: http.HandlerFunc(p.handleRequest), ReadTimeout: readTimeout, WriteTimeout: writeTimeout, MaxHeaderBytes: maxRequestBytes,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug), ConnState: p.records.recordState,
