@@ -169,11 +169,13 @@ func (d datapath) enableReassembly() error {
 		return nil
 	}
 	status, err := d.runCommand("ipf-get-status")
-	if err == nil && !strings.Contains(status, "v4 enabled: 1\n") {
-		_, err = d.runCommand("ipf-set-enabled", "v4")
-	}
-	if err == nil && !strings.Contains(status, "min v4 frag size: "+minFragmentSize+"\n") {
-		_, err = d.runCommand("ipf-set-min-frag", "v4", minFragmentSize)
+	for _, family := range []string{"v4", "v6"} {
+		if err == nil && !strings.Contains(status, family+" enabled: 1\n") {
+			_, err = d.runCommand("ipf-set-enabled", family)
+		}
+		if err == nil && !strings.Contains(status, "min "+family+" frag size: "+minFragmentSize+"\n") {
+			_, err = d.runCommand("ipf-set-min-frag", family, minFragmentSize)
+		}
 	}
 	return err
 }

@@ -138,6 +138,8 @@ func TestDriftedSettingsAreRepaired(t *testing.T) {
 		{"ovs-ofctl set-frags br-int drop", "ovs-ofctl get-frags br-int", "normal"},
 		{"ovs-appctl dpctl/ipf-set-disabled v4", "ovs-appctl dpctl/ipf-get-status", "v4 enabled: 1"},
 		{"ovs-appctl dpctl/ipf-set-min-frag v4 1200", "ovs-appctl dpctl/ipf-get-status", "min v4 frag size: 400"},
+		{"ovs-appctl dpctl/ipf-set-min-frag v6 1280", "ovs-appctl dpctl/ipf-get-status", "min v6 frag size: 400"},
+		{"ovs-appctl dpctl/ipf-set-disabled v6", "ovs-appctl dpctl/ipf-get-status", "v6 enabled: 1"},
 		{"ovs-appctl dpctl/ct-set-limits zone=1,limit=1024", "ovs-appctl dpctl/ct-get-limits", "zone=1,limit=2000000,"},
 		{"ovs-vsctl set Bridge br-int protocols=OpenFlow10", "ovs-vsctl get Bridge br-int protocols", "OpenFlow14"},
 	} {
