@@ -230,10 +230,12 @@ func (r *Responder) listDomainHosts(network uint32) []entry.IP {
 			}
 		})
 		r.readView(func(id entry.PartitionID) bool {
-			return id.Kind() == entry.PartitionNetwork && (id.Number() == network || routers[network] != 0 && routers[id.Number()] == routers[network])
+			return id == routers[network] || id.Kind() == entry.PartitionNetwork && (id.Number() == network || routers[network] != 0 && routers[id.Number()] == routers[network])
 		}, func(record entry.Record) {
 			if record.Kind() == entry.KindMACLocation || record.Kind() == entry.KindMigrationCopy {
 				hosts[record.MACLocation().TunnelIP] = true
+			} else if record.Kind() == entry.KindGatewayCandidate && !record.GatewayCandidate().IsFormer {
+				hosts[record.GatewayCandidate().TunnelIP] = true
 			}
 		})
 		return slices.Collect(maps.Keys(hosts))
