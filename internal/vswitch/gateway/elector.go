@@ -163,7 +163,7 @@ func (e *Elector) putGateway(router uint32, gateway *Gateway) {
 		e.states[router] = current
 	case current.hasDeparted() && !gateway.isLocal():
 		return
-	case current.Slot != gateway.Slot || current.IsInstalled != gateway.IsInstalled || current.IsUnmapped != gateway.IsUnmapped:
+	case current.Slot != gateway.Slot || current.IsInstalled != gateway.IsInstalled || current.IsUnmapped != gateway.IsUnmapped || current.IPv6 != gateway.IPv6:
 		current.announcementAge = -1
 	}
 	isChanged := current.Gateway == nil || current.Generation != gateway.Generation || current.IsInstalled != gateway.IsInstalled

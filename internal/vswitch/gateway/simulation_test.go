@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/entry"
@@ -55,6 +57,11 @@ type simulatedHost struct {
 	// gateway is the agent's view, which follows the intent only with a controller.
 	gateway                                                    Gateway
 	hasController, hasSwitch, hasUnderlay, hasFlows, hasUplink bool
+	// isUplinkBlocked says that the physical switch discards the frames of an uplink that has a link.
+	isUplinkBlocked bool
+	// ipv6 is the gateway's IPv6 address in the view, and ipv6FrameCount counts the IPv6 frames to the physical network.
+	ipv6           entry.IPv6
+	ipv6FrameCount int
 	// translatedPorts is the conntrack zone.
 	translatedPorts map[uint16]translation
 	// sourceOwners is the copy of the intent's that the switch has. failedFlushCount flushes fail before one succeeds.
@@ -148,7 +155,7 @@ func (h *simulatedHost) readView() *View {
 		h.gateway = Gateway{Candidates: h.candidates, Former: h.former}
 		if slices.Contains(h.candidates, h.tunnelIP) {
 			h.gateway.LocalGateway = entry.LocalGateway{Slot: testSlot, Router: testRouter, Network: 1, IP: testAddress}
-			h.gateway.Generation, h.gateway.BroadcastInterval = h.generation, broadcastSeconds
+			h.gateway.Generation, h.gateway.BroadcastInterval, h.gateway.IPv6 = h.generation, broadcastSeconds, h.ipv6
 		}
 	}
 	gateway := h.gateway
@@ -202,7 +209,11 @@ func (h *simulatedHost) sendTunneledFrame(receiver *simulatedHost, frame []byte)
 }
 
 func (h *simulatedHost) sendPhysicalFrame(frame []byte) {
-	if !h.hasUplink {
+	if !h.hasUplink || h.isUplinkBlocked {
+		return
+	}
+	if layers.EthernetType(binary.BigEndian.Uint16(frame[12:])) == layers.EthernetTypeIPv6 {
+		h.ipv6FrameCount++
 		return
 	}
 	decoded, _ := decodeARP(frame)
@@ -220,7 +231,7 @@ func (h *simulatedHost) sendPhysicalFrame(frame []byte) {
 	for _, other := range h.hosts {
 		isReceiver := destination == broadcastMAC || destination == flow.GetGatewayHostMAC(other.tunnelIP) ||
 			destination == gatewayMAC && (h.macLocation == nil || h.macLocation == other)
-		if other != h && other.hasUplink && isReceiver && other.gateway.isLocal() {
+		if other != h && other.hasUplink && !other.isUplinkBlocked && isReceiver && other.gateway.isLocal() {
 			other.receivePacket(frame, flow.RequestGatewayARP, 0)
 		}
 	}
