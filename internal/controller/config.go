@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/health"
 	"github.com/nalora-cloud/holdfast/internal/intent"
@@ -100,6 +101,13 @@ type listeners struct {
 
 func openListeners(network sockets.Network, config *Config) (opened listeners, err error) {
 	limits, err := getConnectionLimits()
+	// Only this listener's size is bounded by nothing but the limit of open files.
+	warnings := rate.Sometimes{Interval: time.Minute}
+	limits.agent.ReportFull = func() {
+		warnings.Do(func() {
+			config.Logger.Warn("the agent listener is full and turns agents away: raise the limit of open files", "max_connections", limits.agent.MaxConnections)
+		})
+	}
 	listen := func(purpose, address string, limits connlimit.Limits) *connlimit.Listener {
 		if err != nil {
 			return nil

@@ -25,6 +25,8 @@ type Limits struct {
 	MaxProtectedPerIdentity int
 	// AcceptLimiter, if set, paces Accept, and so the TLS handshakes that any client can cause.
 	AcceptLimiter *rate.Limiter
+	// ReportFull, if set, is called for each connection that is closed because of MaxConnections.
+	ReportFull func()
 }
 
 // Listener is a TCP listener with Limits.
@@ -80,7 +82,10 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		accepted := &conn{socket: inner.(socket), listener: l}
-		dropped := l.addConnection(accepted)
+		dropped, isFull := l.addConnection(accepted)
+		if isFull && l.limits.ReportFull != nil {
+			l.limits.ReportFull()
+		}
 		if dropped != nil {
 			l.droppedCount.Add(1)
 			_ = dropped.Close() // Its server may have closed it meanwhile.
@@ -92,18 +97,18 @@ func (l *Listener) Accept() (net.Conn, error) {
 }
 
 // addConnection returns the connection that must be closed to stay within the limits, or nil.
-func (l *Listener) addConnection(added *conn) (dropped *conn) {
+func (l *Listener) addConnection(added *conn) (dropped *conn, isFull bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	added.element = l.unprotected.PushBack(added)
 	l.open[added] = struct{}{}
 	if l.isSuspended {
-		return added
+		return added, false
 	}
-	if len(l.open) > l.limits.MaxConnections || l.unprotected.Len() > l.limits.MaxUnprotected {
-		return l.unprotected.Front().Value.(*conn)
+	if isFull = len(l.open) > l.limits.MaxConnections; isFull || l.unprotected.Len() > l.limits.MaxUnprotected {
+		return l.unprotected.Front().Value.(*conn), isFull
 	}
-	return nil
+	return nil, false
 }
 
 // conn keeps the SyscallConn method of its socket.
