@@ -148,6 +148,8 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A controller reset the responses of stored writes after its own stall](reset-outcome-after-a-stall.md)
 - [A copy over the existing files forked the cluster](copy-over-existing-files.md)
 - [A dropped last write went unnoticed](dropped-last-write.md)
+- [A gateway did not announce a new IPv6 address](new-ipv6-address-of-a-gateway.md)
+- [A gateway missed the move of a virtual IP](virtual-ip-moves-at-a-gateway.md)
 - [A large router made every checkpoint and backup unreadable](oversized-values.md)
 - [A long report kept an agent from having a session](oversized-health-report.md)
 - [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
@@ -176,6 +178,8 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A replay rejected a large transaction that a speculation had accepted](speculation-read-sets.md)
 - [An upgrade dropped transactions that release 4 had acknowledged](disputed-entries.md)
 - [Member commands reported what they had not done](member-calls-that-misreported.md)
+- [Nothing named the limit of open files](unreported-limit-of-open-files.md)
+- [One silent address stopped all metadata](silent-address-of-the-metadata-api.md)
 - [One small request stopped all writes for tens of seconds](uncharged-scans.md)
 - [One tenant stopped DHCP for a whole hypervisor](responder-jobs.md)
 - [One transaction stalled an agent for 23 s](quadratic-slice-plan.md)
@@ -194,6 +198,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [The client reported a version as compacted too early](compacted-while-connecting.md)
 - [The loss of both marker files hid damage in the log](both-marker-files.md)
 - [The owner of a replayed connection](owner-of-a-replayed-connection.md)
+- [The userspace datapath dropped short IPv6 fragments](short-ipv6-fragments.md)
 - [`trace` assumed one location, a tunnel and a router](trace-locations-and-paths.md)
 - [A `force-quorum` that failed had forced the quorum](failed-force-quorum.md)
 - [A backup replaced a symbolic link](backup-replaces-a-link.md)
