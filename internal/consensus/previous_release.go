@@ -57,11 +57,14 @@ func (d *dataDirectory) loadProvenance(evidence releaseEvidence) (Provenance, er
 type releaseEvidence struct {
 	// hasRing is set once release 5 or a later one has started, and stays set after a downgrade.
 	hasRing bool
-	clock   logstore.RecordClock
+	// hasUnmirroredRing is set if release 5 may have run since this release.
+	hasUnmirroredRing bool
+	clock             logstore.RecordClock
 }
 
 func readReleaseEvidence(fileSystem vfs.FS, dataDirectory, runtimeDirectory string) releaseEvidence {
-	return releaseEvidence{logstore.HasRing(fileSystem, fileSystem.PathJoin(dataDirectory, logDirectoryName)), logstore.ReadRecordClock(runtimeDirectory)}
+	logDirectory := fileSystem.PathJoin(dataDirectory, logDirectoryName)
+	return releaseEvidence{logstore.HasRing(fileSystem, logDirectory), logstore.HasUnmirroredRing(fileSystem, logDirectory), logstore.ReadRecordClock(runtimeDirectory)}
 }
 
 // updatePreviousRelease returns Provenance.PreviousRelease, after it has stored it.
@@ -75,6 +78,8 @@ func (d *dataDirectory) updatePreviousRelease(evidence releaseEvidence) (release
 		return 0, err
 	case evidence.clock == logstore.RecordClockNanoseconds:
 		release = 4
+	case isStored && stored == 4 && evidence.hasUnmirroredRing:
+		release = 0
 	case isStored:
 		release = stored
 	case hasRun && !evidence.hasRing:

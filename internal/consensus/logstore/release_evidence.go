@@ -15,6 +15,27 @@ func HasRing(fileSystem vfs.FS, directory string) bool {
 	return err == nil && info.Size() > markerSize
 }
 
+// HasUnmirroredRing reports whether the ring in directory was formatted without its mirror: by release 5, or by an
+// interrupted start. Each format changes every sector, whereas a crash leaves only the last records different.
+func HasUnmirroredRing(fileSystem vfs.FS, directory string) bool {
+	readSamples := func(name string) (samples [16][sectorSize]byte) {
+		if file, err := fileSystem.Open(fileSystem.PathJoin(directory, name)); err == nil {
+			defer file.Close()
+			for index := range samples {
+				_, _ = file.ReadAt(samples[index][:], int64(ringOffset+index*ringSize/len(samples))) // An unreadable sample differs.
+			}
+		}
+		return samples
+	}
+	ring, mirror := readSamples(MarkerFileName), readSamples(MirrorFileName)
+	for index := range ring {
+		if ring[index] == mirror[index] {
+			return false
+		}
+	}
+	return true
+}
+
 // RecordClock is the resolution of the time in a runtime record.
 type RecordClock int
 

@@ -100,21 +100,7 @@ func TestControllerThatCannotTellTheReleaseStopsUntilTheOperatorDecides(t *testi
 	require.NoError(t, controller.Stop(d.ctx))
 	require.NoError(t, os.Remove(filepath.Join(controller.RuntimeDirectory, logstore.RecordFileName)), "as in a reboot")
 
-	controller.Command[0] = d.current
-	require.NoError(t, controller.Start())
-	select {
-	case <-controller.GetProcess().Done():
-	case <-d.ctx.Done():
-		require.FailNow(t, "the controller kept running")
-	}
-	output, err := os.ReadFile(controller.LogFile)
-	require.NoError(t, err)
-	decision := fmt.Sprint(version, "=applied")
-	require.Contains(t, string(output), "--disputed-entry "+decision)
-
-	controller.Kill()
-	controller.Command = append(controller.Command, "--disputed-entry", decision)
-	d.startController(d.current)
+	d.requireStopUntilDecision(version, intent.DecisionApplied)
 	d.requireBinding(true)
 }
 
@@ -153,4 +139,39 @@ func TestMembersOfRelease4AndThisReleaseAgreeWhileTheBudgetChanges(t *testing.T)
 		_, err = d.dialController(d.Controllers[1]).Apply(d.ctx, connect.NewRequest(intenttest.NewRequest(putProviderPort(""))))
 		require.NoError(t, err)
 	}
+}
+
+// requireStopUntilDecision starts the only controller, which is stopped, with this release.
+func (d *deployment) requireStopUntilDecision(version uint64, outcome intent.Decision) {
+	t, controller := d.t, d.Controllers[0]
+	controller.Command[0] = d.current
+	require.NoError(t, controller.Start())
+	select {
+	case <-controller.GetProcess().Done():
+	case <-d.ctx.Done():
+		require.FailNow(t, "the controller kept running")
+	}
+	output, err := os.ReadFile(controller.LogFile)
+	require.NoError(t, err)
+	decision := fmt.Sprintf("%d=%s", version, outcome)
+	require.Contains(t, string(output), "--disputed-entry "+decision)
+
+	controller.Kill()
+	controller.Command = append(controller.Command, "--disputed-entry", decision)
+	d.startController(d.current)
+}
+
+func TestRunOfRelease5AfterADowngradeToRelease4IsNoticed(t *testing.T) {
+	t.Parallel()
+	d := startDispute(t, release.FourthCommit, 1)
+	for _, binary := range []string{d.current, release.GetBinaryAt(t, release.FourthCommit), release.GetBinaryAt(t, release.Commit)} {
+		d.replaceController(0, binary)
+	}
+	previousVersion, err := d.Commit(d.ctx, intenttest.Put(&holdfastv1.SecurityGroup{Id: "web", Tenant: "acme"}))
+	require.NoError(t, err)
+	_, err = d.Commit(d.ctx, putProviderPort("hv-0"))
+	require.ErrorContains(t, err, intent.BudgetViewChanges)
+	require.NoError(t, d.Controllers[0].Stop(d.ctx))
+	d.requireStopUntilDecision(previousVersion+1, intent.DecisionRejected)
+	d.requireBinding(false)
 }
