@@ -83,6 +83,12 @@ func (s *selector) measureLag() (time.Duration, *leaveReason) {
 		pathDelay = max(0, m.lastRead-max(m.askTime, m.lastBusy)-protocol.RareHeartbeatInterval)
 	}
 	switch {
+	case reported >= limit && !m.isSwept():
+		// The Acquire waits for the master's backlog, and a move would begin that wait again. The switch gets nothing meanwhile.
+		if !s.isDue(m.helloTime + limit) {
+			return 0, nil
+		}
+		return max(reported, s.now-m.helloTime), errStale
 	case reported >= limit:
 		return reported + pathDelay, errStale
 	case reported+pathDelay >= max(limit, pathTimeout):

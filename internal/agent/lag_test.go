@@ -144,3 +144,18 @@ func TestAgentsOfASlowMasterLeaveOneAfterAnother(t *testing.T) {
 	require.Greater(t, delays[0], protocol.LagLimit)
 	require.Greater(t, delays[30]-delays[10], (maxLagLimit-minLagLimit)/3)
 }
+
+// The successor's lag stays at 1.2 s, but its snapshot never comes. The others stay at 0.9 s, which is not fresher than that.
+func TestWaitForTheSnapshotOfALaggingSuccessorCountsAsLag(t *testing.T) {
+	m := newSteadyModel(t, 1, 5)
+	successor := m.selector.candidates[1]
+	m.setBehavior(0, 1, behaviorStopped)
+	m.setBehavior(1, 2, behaviorQueuing)
+	m.advanceTick()
+	m.completeStatus = func(c *modelConnection) {
+		if c.status.StalenessMs, c.status.BacklogMs = 900, 900; c.candidate == successor {
+			c.status.StalenessMs, c.status.BacklogMs, c.status.TransferProgress = 1200, 1200, 0
+		}
+	}
+	m.waitUntil(4500*time.Millisecond, func() bool { return m.selector.master.isSwept() })
+}
