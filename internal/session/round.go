@@ -335,7 +335,9 @@ func (c *connection) admitChanges(now time.Time, hasBudget bool) bool {
 
 func (r *round) appendDelta(c *connection) {
 	changes := r.server.store.TakeChanges(c.subscriber, r.chunks[:0])
-	r.frames, _ = protocol.AppendBlocks(r.frames, changes.Chunks)
+	for rest := changes.Chunks; len(rest) > 0; {
+		r.frames, rest = protocol.AppendBlocks(r.frames, rest)
+	}
 	r.frames = c.appendDeltaFrame(r.frames, c.sentVersion, changes)
 	c.sentVersion, r.chunks = changes.Version, changes.Chunks
 	phasetrace.RecordSwitch(phasetrace.Encoded, c.hypervisor, changes.Version)

@@ -232,3 +232,23 @@ func TestNewSessionGivesNoRoundTripSampleWhileItsAgentIsBusy(t *testing.T) {
 		})
 	})
 }
+
+// Subscriber.IsLarge is an estimate, so a round can meet a delta that exceeds one frame.
+func TestDeltaOfARoundHasAllChunks(t *testing.T) {
+	const entryCount = 20_000
+	f := &senderFixture{server: newTestServer(), version: 1}
+	f.server.config.GetHistory = func() *loghistory.Table { return &loghistory.Table{} }
+	root := entry.NewPartitionID(entry.PartitionLocalPorts, 1)
+	f.server.Publish(Publication{Version: f.version, Update: &view.Update{
+		AddedRoots:        []view.Root{{Hypervisor: "0", Partition: root}},
+		AddedDependencies: []view.Dependency{{Parent: root, Child: entry.NewPartitionID(entry.PartitionNetwork, wideTenant)}},
+	}})
+	f.addSession(0)
+	for range entryCount {
+		f.publishChange(wideTenant)
+	}
+	r := &round{sender: f.server.sender}
+	r.appendDelta(f.server.sessions["0"])
+	require.Greater(t, entry.GetSize(r.chunks), 2*egress.SliceSize)
+	require.Greater(t, len(r.frames), entry.GetSize(r.chunks))
+}
