@@ -258,7 +258,7 @@ func TestHoldDownGrowsWithRepeats(t *testing.T) {
 		s.runFor(1100 * ms)
 		return s.runUntil(time.Hour, func() bool { return !s.nodes[0].isSuspected() }).Round(time.Second)
 	}
-	for _, expected := range []time.Duration{5, 10, 20} {
+	for _, expected := range []time.Duration{5, 10, 20, 20, 20} {
 		require.Equal(t, expected*time.Second, measureHoldDown())
 		s.runFor(2 * time.Second)
 	}

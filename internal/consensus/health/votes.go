@@ -14,7 +14,8 @@ import (
 const (
 	// A member's count falls by one in memberDecayFactor base hold-downs, and a group's in groupDecayFactor.
 	memberDecayFactor, groupDecayFactor = 4, 2
-	maxMemberCount                      = 6
+	// At maxMemberCount, a member that is healthy again stays out for four base hold-downs.
+	maxMemberCount = 2
 	// A group's first noBackoffCount verdicts have no backoff. At maxGroupCount, a dead leader is still replaced within a second.
 	noBackoffCount, maxGroupCount = 2, 4
 	// persistenceTime tells a fault from a stall.
