@@ -21,6 +21,8 @@ const (
 	// A move repeats a part of a snapshot or a large delta. The agent therefore stays while that will have taken at most
 	// maxTransferDuration, and after maxTransferMoveCount moves, when its own link is the likelier cause.
 	maxTransferDuration, maxTransferMoveCount = 4 * time.Second, 3
+	// minRateSampleDuration spans several of a transfer's turns.
+	minRateSampleDuration = 250 * time.Millisecond
 	// otherLagsTimeout is how long Status.other_lags replaces the answers of those controllers.
 	otherLagsTimeout = congestedProbeInterval + reviewInterval
 )
@@ -109,6 +111,9 @@ func (s *selector) isTransferTooSlow(limit time.Duration) bool {
 	if m.receivedSize == 0 {
 		return s.isDue(m.transferStart + 2*limit)
 	}
+	if !s.isDue(m.firstByteTime + minRateSampleDuration) {
+		return false
+	}
 	remainingSeconds := (s.now - m.firstByteTime).Seconds() * float64(m.status.RemainingTransferSize) / float64(m.receivedSize)
 	return remainingSeconds > (m.transferStart + maxTransferDuration - s.now).Seconds()
 }
@@ -171,10 +176,19 @@ func (s *selector) findFreshest(isEligible func(*contact) bool) (found *contact)
 	return found
 }
 
-// isWorthAsking reports whether an agent that is behind dials c. It need not if a standby has passed on c's own report of a
-// lag, so an overload of all masters costs them no handshakes. Those reports omit the transfers, so a slow one replaces no contact.
+// hasLongQueue reports whether the agent awaits a transfer, and c has answered that its own take about as long.
+func (s *selector) hasLongQueue(c *contact) bool {
+	return s.master.lagReason == errStalled && !protocol.IsFresher(time.Duration(c.status.SendDelayMs)*time.Millisecond, s.master.lag)
+}
+
+// isWorthAsking reports whether an agent that is behind dials c. It need not if a standby has passed on c's own report of a lag, so
+// an overload of all masters costs them no handshakes. Those reports omit the transfers. An agent that awaits one therefore asks one
+// controller after another, until one has a long queue too: a whole fleet may be starting. Those that find a short one shorten the queue.
 func (s *selector) isWorthAsking(c *candidate) bool {
-	if s.master.lagReason == errStalled && len(s.contacts) == maxContactCount {
+	isPendingOrQueued := func(open *contact) bool {
+		return open.confirmedTime == 0 && !s.isDue(open.lastAttempt+maxBackoff) || s.hasLongQueue(open)
+	}
+	if s.master.lagReason == errStalled && (len(s.contacts) == maxContactCount || slices.ContainsFunc(s.contacts, isPendingOrQueued)) {
 		return false
 	}
 	return !slices.ContainsFunc(s.contacts, func(reporter *contact) bool {

@@ -126,9 +126,9 @@ func TestQueuedSnapshotIsLeftOnlyForAShorterQueue(t *testing.T) {
 	}
 	m.runFor(time.Minute)
 	require.Empty(t, m.reasons)
-	require.Len(t, m.dials, 1+maxContactCount)
-	m.setBehavior(2, 3, behaviorHealthy)
-	m.waitUntil(time.Second, m.isServed)
+	require.Len(t, m.dials, 2)
+	m.setBehavior(1, 2, behaviorHealthy)
+	m.waitUntil(congestedProbeInterval*3/2, m.isServed)
 }
 
 func TestAgentsOfASlowMasterLeaveOneAfterAnother(t *testing.T) {

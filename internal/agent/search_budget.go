@@ -88,7 +88,7 @@ func (s *selector) getBudgetedDialTime(c *candidate) instant {
 
 // getProbeInterval returns the time between two probes of c during a search.
 func (s *selector) getProbeInterval(c *contact) time.Duration {
-	if s.isCongested(c) {
+	if s.isCongested(c) || s.hasLongQueue(c) {
 		return congestedProbeInterval
 	}
 	if s.isSaturationShared() && !s.isFresher(c) {
