@@ -24,8 +24,6 @@ func (srv *Server) GetSendDelay() time.Duration { return time.Duration(srv.sende
 type lagState struct {
 	// transferStart is when the current large delta was first queued, and is zero during a snapshot.
 	transferStart time.Time
-	// awaitedSince is transferStart, or the start of the session during a snapshot.
-	awaitedSince time.Time
 	// unreported has samples of sentVersion that the switch has not reported, oldest first.
 	unreported []versionSample
 	// applyDelay is the age of the oldest of them at the last report.
@@ -77,8 +75,9 @@ func (s *sender) measureBacklog(now time.Time) {
 	s.backlogAges, s.unsentAges, s.transferAges = s.backlogAges[:0], s.unsentAges[:0], s.transferAges[:0]
 	plannedDelay := s.getPlannedDelay(now)
 	for _, c := range s.connections {
-		if c.transferring && c.state != stateEnded && !c.isSilent(now) {
-			s.transferAges = append(s.transferAges, now.Sub(c.lag.awaitedSince))
+		queuedSince := c.queuedSince.Load()
+		if queuedSince != nil && c.state != stateEnded && !c.isSilent(now) {
+			s.transferAges = append(s.transferAges, now.Sub(*queuedSince))
 		}
 		if c.state != stateStreaming || c.isSilent(now) {
 			continue
@@ -88,7 +87,11 @@ func (s *sender) measureBacklog(now time.Time) {
 		if since := c.getUnsentSince(); !since.IsZero() {
 			unsentAge = max(0, now.Sub(since)-plannedDelay)
 		}
-		s.backlogAges, s.unsentAges = append(s.backlogAges, max(unsentAge, c.lag.applyDelay-plannedDelay)), append(s.unsentAges, unsentAge)
+		s.backlogAges = append(s.backlogAges, max(unsentAge, c.lag.applyDelay-plannedDelay))
+		if c.transferring && queuedSince == nil {
+			unsentAge = 0 // A transfer that has begun may wait for its receiver, which is no lag of the controller.
+		}
+		s.unsentAges = append(s.unsentAges, unsentAge)
 	}
 	s.backlogAge.Store(int64(computePercentile(s.backlogAges, 90)))
 	s.tailBacklogAge.Store(int64(computePercentile(s.backlogAges, 99)))

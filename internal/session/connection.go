@@ -52,6 +52,8 @@ type connection struct {
 	pathState
 	// hasTurn means that a transfer has begun, and does not wait for the budget.
 	hasTurn atomic.Bool
+	// queuedSince is nil unless a transfer waits for its first turn.
+	queuedSince atomic.Pointer[time.Time]
 	// remainingTransferSize is Status.remaining_transfer_size.
 	remainingTransferSize atomic.Uint64
 	// lastFrame is the time of the agent's last frame, or nil before the first.

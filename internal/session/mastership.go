@@ -182,7 +182,6 @@ func (srv *Server) applyAcquisition(acquisition Acquisition) {
 	}
 	delete(srv.acquiring, c.acquireNonce)
 	c.state, c.epoch, c.transferring = stateSnapshot, acquisition.Epoch, true
-	c.lag.awaitedSince = time.Now()
 	srv.sessions[c.hypervisor] = c
 	srv.sessionCount.Store(int64(len(srv.sessions)))
 	c.markChanged()

@@ -140,3 +140,19 @@ func TestAgentThatCannotLeaveGetsRareHeartbeats(t *testing.T) {
 	require.True(t, status.Leaving)
 	require.False(t, c.needsFrequentHeartbeats(status))
 }
+
+func TestTransfersShowALagOfTheControllerOnlyUntilTheirFirstTurn(t *testing.T) {
+	server, now := newTestServer(), time.Now()
+	start := now.Add(-10 * time.Second)
+	for range minLoadSessionCount {
+		c := &connection{server: server, state: stateStreaming, transferring: true, lag: lagState{transferStart: start}}
+		server.sender.connections = append(server.sender.connections, c)
+	}
+	server.sender.measureBacklog(now)
+	require.Zero(t, max(server.sender.unsentAge, server.sender.transferAge), "the transfers wait only for their receivers")
+	for _, c := range server.sender.connections {
+		c.queuedSince.Store(&start)
+	}
+	server.sender.measureBacklog(now)
+	require.Equal(t, now.Sub(start), min(server.sender.unsentAge, server.sender.transferAge))
+}

@@ -323,7 +323,7 @@ func (c *connection) admitChanges(now time.Time, hasBudget bool) bool {
 		c.server.sender.changes.remove(c)
 		return false
 	case c.subscriber.IsLarge():
-		c.transferring, c.lag.transferStart, c.lag.awaitedSince = true, now, now
+		c.transferring, c.lag.transferStart = true, now
 		go c.server.transfer(c, causeLargeDelta, c.subscriber.GetQueuedSize(), 1, c.server.takeLargeDelta)
 	case !hasBudget && c.subscriber.HasChanges():
 		c.schedule()

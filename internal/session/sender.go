@@ -50,7 +50,7 @@ type sender struct {
 	lossProbes [repairClassCount]timedQueue
 	// unsentAge is backlogAge without the time that the switches take.
 	unsentAge time.Duration
-	// transferAge is the median age of the snapshots and large deltas that have not been sent.
+	// transferAge is the median age of the snapshots and large deltas that wait for their first turn.
 	transferAge time.Duration
 	pacer       egress.Pacer
 	tenants     egress.TenantTable

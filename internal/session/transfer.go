@@ -57,7 +57,11 @@ func (srv *Server) transfer(c *connection, reason cause, size, weight int, take 
 	for isLast := false; !isLast; {
 		c.transport.waitUntilDrained()
 		c.hasTurn.Store(false)
-		if turns.WaitForTurn(c.ctx) != nil {
+		if content == nil {
+			c.queuedSince.Store(new(time.Now()))
+		}
+		err := turns.WaitForTurn(c.ctx)
+		if c.queuedSince.Store(nil); err != nil {
 			return false
 		}
 		c.hasTurn.Store(true)
