@@ -17,8 +17,9 @@ const (
 	InsideRoute
 	// InsideNeighbor gives the single address in Prefix of Network an Owner, which is 0 for a router.
 	InsideNeighbor
-	// InsideVirtualIP lets the ports of Network announce the single address in Prefix.
+	// InsideVirtualIP lets the ports of Network announce the single address in Prefix, and InsideVirtualPrefix those of a shorter Prefix that no port has.
 	InsideVirtualIP
+	InsideVirtualPrefix
 )
 
 // InsideRule has the operands of a flow that decides which port gets the replies to a gateway's translations.
@@ -56,6 +57,7 @@ func ParseInsideRule(rule Rule) (parsed InsideRule, isValid bool) {
 	}
 	router, prefixLength := uint32(values[RegisterRouter].Low), bits.OnesCount64(masks[FieldDestinationIP].Low)
 	neighbor := InsideRule{Network: uint32(values[RegisterNetwork].Low), Prefix: entry.Prefix{IP: entry.IP(values[RegisterNeighborIP].Low), Length: 32}}
+	neighborLength := bits.OnesCount64(masks[RegisterNeighborIP].Low)
 	switch {
 	case rule.Table == TableGatewayZone && matchesOnly(0, FieldConntrackZone, RegisterRouter):
 		return InsideRule{Kind: InsideZone, Router: router, Zone: uint16(values[FieldConntrackZone].Low)}, true
@@ -68,6 +70,8 @@ func ParseInsideRule(rule Rule) (parsed InsideRule, isValid bool) {
 		neighbor.Kind, neighbor.Owner = InsideNeighbor, entry.Owner(loaded[RegisterOwner].Low)
 	case rule.Table == TableNeighbors && rule.Priority == priorityVirtualAddress && matchesOnly(0, RegisterNeighborIP, RegisterNetwork, RegisterLookup):
 		neighbor.Kind = InsideVirtualIP
+	case rule.Table == TableNeighbors && rule.Priority == priorityVirtualPrefix && matchesOnly(min(neighborLength, 1), RegisterNetwork, RegisterLookup):
+		neighbor.Kind, neighbor.Prefix.Length = InsideVirtualPrefix, uint8(neighborLength)
 	}
 	return neighbor, neighbor.Kind != 0
 }

@@ -1,6 +1,8 @@
 package ovscluster
 
 import (
+	"errors"
+	"net"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -13,6 +15,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/intent/intenttest"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/qemutest"
 )
 
@@ -100,16 +103,8 @@ func TestDeferredDeletionOfTranslationsSurvivesAnAgentCrash(t *testing.T) {
 	s := newGatewaySite(t, 2)
 	guest, bystander := s.addMachine(t, 1, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-2", "10.0.2.10", "red-open")
 	bystander.waitForPing(t, s.remote)
-	server, sender, port := s.outside.openEndpoint(t, remoteAddress, 5000), bystander.openEndpoint(t, bystander.ip, 5001), uint16(10_000)
-	ovstest.WaitUntil(t, "the table is large", func() bool {
-		for range 200 {
-			port++
-			_, err := sender.WriteToUDPAddrPort(nil, netip.AddrPortFrom(remoteAddress, port))
-			require.NoError(t, err)
-		}
-		entryCount, err := strconv.Atoi(strings.TrimSpace(s.hosts[0].MustRun(t, "ovs-appctl dpctl/ct-get-nconns")))
-		return err == nil && entryCount > 11_000
-	})
+	server := s.outside.openEndpoint(t, remoteAddress, 5000)
+	s.fillConntrackTable(t, bystander)
 	bystanderEnd := s.openTranslatedEndpoint(t, bystander, server)
 	guestEnd := s.openTranslatedEndpoint(t, guest, server)
 	version, err := s.Commit(s.ctx, intenttest.Delete(intent.KindPort, guest.port.Id))
@@ -120,5 +115,99 @@ func TestDeferredDeletionOfTranslationsSurvivesAnAgentCrash(t *testing.T) {
 	// The datagrams keep the entries from expiring.
 	ovstest.WaitUntil(t, "the translations are deleted", func() bool {
 		return !server.canReach(t, guestEnd, silenceDuration) && server.canReach(t, bystanderEnd, silenceDuration) && s.countTranslations(t, guest) == 0
+	})
+}
+
+// fillConntrackTable opens over 11,000 connections from m.
+func (s *gatewaySite) fillConntrackTable(t *testing.T, m *machine) {
+	sender, port := m.openEndpoint(t, m.ip, 5001), uint16(10_000)
+	ovstest.WaitUntil(t, "the table is large", func() bool {
+		for range 200 {
+			port++
+			_, err := sender.WriteToUDPAddrPort(nil, netip.AddrPortFrom(remoteAddress, port))
+			require.NoError(t, err)
+		}
+		entryCount, err := strconv.Atoi(strings.TrimSpace(s.hosts[0].MustRun(t, "ovs-appctl dpctl/ct-get-nconns")))
+		return err == nil && entryCount > 11_000
+	})
+}
+
+func TestTranslationOfAWidePairEndsInALargeTable(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newGatewaySite(t, 2)
+	former, bystander := s.addMachine(t, 1, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-2", "10.0.2.10", "red-open")
+	former.port.AllowedAddressPairs = []*holdfastv1.AddressPair{{Cidr: "10.0.1.64/28"}}
+	s.applyIntent(t, intenttest.Put(former.port))
+	bystander.waitForPing(t, s.remote)
+	server := s.outside.openEndpoint(t, remoteAddress, 5000)
+	s.fillConntrackTable(t, bystander)
+	for _, address := range []string{"10.0.1.70", "10.0.1.71"} {
+		former.MustRun(t, "ip address add %s/32 dev eth0", address)
+		require.True(t, former.openEndpoint(t, netip.MustParseAddr(address), 5000).canReach(t, server, deliveryTimeout))
+		require.Equal(t, 1, s.countTranslations(t, former.at(address)))
+		if address == "10.0.1.71" {
+			s.applyIntent(t, intenttest.Delete(intent.KindPort, former.port.Id))
+		}
+		require.Zero(t, s.countTranslations(t, s.addMachine(t, 1, "red-1", address, "red-open")), "the next port with %s", address)
+	}
+}
+
+// replaceBusyNextHop changes the next hop of a route with 6,000 translated sources. It returns the number of commands that
+// the holder's ovs-vswitchd has executed meanwhile, and whether another guest's connection through that gateway has survived.
+func replaceBusyNextHop(t *testing.T) (commandCount int, hasSurvived bool) {
+	clustertest.RunInParallel(t)
+	s := newGatewaySite(t, 2)
+	appliance, bystander := s.addMachine(t, 1, "red-1", "10.0.1.10", "red-open"), s.addMachine(t, 1, "red-2", "10.0.2.10", "red-open")
+	appliance.port.AllowedAddressPairs = []*holdfastv1.AddressPair{{Cidr: "10.128.0.0/16"}}
+	s.router.Routes = []*holdfastv1.Route{{Destination: "10.128.0.0/16", NextHop: "10.0.1.10"}}
+	s.applyIntent(t, intenttest.Put(appliance.port), intenttest.Put(s.router))
+	bystander.waitForPing(t, s.remote)
+	server := s.outside.openEndpoint(t, remoteAddress, 5000)
+	countEntries := func() int {
+		return strings.Count(s.hosts[0].MustRun(t, "ovs-appctl dpctl/dump-conntrack"), "orig=(src=10.128.")
+	}
+	appliance.MustRun(t, "ip route add local 10.128.0.0/16 dev lo")
+	s.outside.openEndpoint(t, remoteAddress, 5002) // A closed port would answer with errors.
+	source, port := netip.MustParseAddr("10.128.0.0"), 10_000
+	ovstest.WaitUntil(t, "the gateway has the translations", func() bool {
+		require.NoError(t, appliance.Enter(func() error {
+			for range 200 {
+				source, port = source.Next(), port+1
+				socket, err := net.DialUDP("udp4", &net.UDPAddr{IP: source.AsSlice(), Port: port}, &net.UDPAddr{IP: remoteAddress.AsSlice(), Port: 5002})
+				if err == nil {
+					_, err = socket.Write(nil)
+					err = errors.Join(err, socket.Close())
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		}))
+		return countEntries() >= 6000
+	})
+	bystanderEnd := s.openTranslatedEndpoint(t, bystander, server)
+	countCommands := func() int {
+		count, err := strconv.Atoi(strings.TrimSpace(s.hosts[0].MustRun(t, "ovs-appctl coverage/read-counter unixctl_received")))
+		require.NoError(t, err)
+		return count
+	}
+	commandCount = -countCommands()
+	s.router.Routes[0].NextHop = "10.0.2.10"
+	s.applyIntent(t, intenttest.Put(s.router))
+	commandCount += countCommands()
+	require.Zero(t, countEntries())
+	return commandCount, server.canReach(t, bystanderEnd, 4*silenceDuration)
+}
+
+func TestRouteChangeDeletesItsTranslationsWithBoundedWork(t *testing.T) {
+	commandCount, _ := replaceBusyNextHop(t)
+	require.Less(t, commandCount, 4000)
+}
+
+func TestBusyRouteChangeKeepsTheOtherTranslationsOfItsGateway(t *testing.T) {
+	knownbug.ExpectFailure(t, "another guest's connection is cut", func(t *testing.T) {
+		_, hasSurvived := replaceBusyNextHop(t)
+		require.True(t, hasSurvived, "another guest's connection is cut")
 	})
 }

@@ -14,8 +14,9 @@ type Ledger struct {
 	// routers is indexed by zone, and routes by router.
 	routers map[uint16]uint32
 	routes  map[uint32]routeTable
-	// addresses is indexed by network.
-	addresses map[uint32]map[entry.IP]addressState
+	// addresses and virtualPrefixes are indexed by network.
+	addresses       map[uint32]map[entry.IP]addressState
+	virtualPrefixes map[uint32]map[entry.Prefix]bool
 	// departed has, by zone, the last state of a gateway that has left the switch and may still hand its connections over.
 	departed map[uint16]*Ledger
 }
@@ -55,17 +56,60 @@ type OwnerChange struct {
 	HadOwner, HasOwner bool `json:"-"`
 }
 
-func (c OwnerChange) contains(ip entry.IP) bool {
-	return c.Prefix.Contains(ip) && !slices.ContainsFunc(c.Exceptions, func(exception entry.Prefix) bool { return exception.Contains(ip) })
-}
-
 // ChangeSet indexes values of OwnerChange by zone.
 type ChangeSet map[uint16]*ZoneChanges
 
 // ZoneChanges has the changes of one zone.
 type ZoneChanges struct {
 	addresses map[entry.IP]bool
-	prefixes  []OwnerChange
+	prefixes  []indexedChange
+}
+
+// indexedChange has the exceptions of single addresses in a set, because a virtual prefix has one for each port.
+type indexedChange struct {
+	prefix           entry.Prefix
+	excludedPrefixes []entry.Prefix
+	excludedIPs      map[entry.IP]bool
+}
+
+func newIndexedChange(change OwnerChange) indexedChange {
+	indexed := indexedChange{prefix: change.Prefix, excludedIPs: map[entry.IP]bool{}}
+	for _, exception := range change.Exceptions {
+		if exception.Length == 32 {
+			indexed.excludedIPs[exception.IP] = true
+		} else {
+			indexed.excludedPrefixes = append(indexed.excludedPrefixes, exception)
+		}
+	}
+	return indexed
+}
+
+func (c indexedChange) contains(ip entry.IP) bool {
+	return c.prefix.Contains(ip) && !c.excludedIPs[ip] && !slices.ContainsFunc(c.excludedPrefixes, func(exception entry.Prefix) bool { return exception.Contains(ip) })
+}
+
+func coversPrefix(outer, inner entry.Prefix) bool {
+	return outer.Length <= inner.Length && outer.Contains(inner.IP)
+}
+
+// SubtractChanges removes from pending the addresses of finished, whose next owners may already have translations. It modifies pending.
+func SubtractChanges(pending, finished []OwnerChange) []OwnerChange {
+	if len(finished) == 0 {
+		return pending
+	}
+	set, remaining := NewChangeSet(finished), pending[:0]
+	for _, change := range pending {
+		if change.Prefix.Length == 32 && set.Contains(change.Zone, change.Prefix.IP) {
+			continue
+		}
+		for index := 0; change.Prefix.Length < 32 && index < len(finished); index++ {
+			if other := finished[index]; other.Zone == change.Zone && (coversPrefix(change.Prefix, other.Prefix) || coversPrefix(other.Prefix, change.Prefix)) {
+				change.Exceptions = append(slices.Clip(change.Exceptions), other.Prefix)
+			}
+		}
+		remaining = append(remaining, change)
+	}
+	return remaining
 }
 
 // NewChangeSet returns the index of changes.
@@ -78,7 +122,7 @@ func NewChangeSet(changes []OwnerChange) ChangeSet {
 		if current := set[change.Zone]; change.Prefix.Length == 32 {
 			current.addresses[change.Prefix.IP] = true
 		} else {
-			current.prefixes = append(current.prefixes, change)
+			current.prefixes = append(current.prefixes, newIndexedChange(change))
 		}
 	}
 	return set
@@ -87,7 +131,7 @@ func NewChangeSet(changes []OwnerChange) ChangeSet {
 // Contains reports whether a change ends the translations of source in zone.
 func (s ChangeSet) Contains(zone uint16, source entry.IP) bool {
 	current := s[zone]
-	return current != nil && (current.addresses[source] || slices.ContainsFunc(current.prefixes, func(change OwnerChange) bool { return change.contains(source) }))
+	return current != nil && (current.addresses[source] || slices.ContainsFunc(current.prefixes, func(change indexedChange) bool { return change.contains(source) }))
 }
 
 // MayOverlap is exact for a change of a single address.
@@ -98,6 +142,7 @@ func (s ChangeSet) MayOverlap(change OwnerChange) bool {
 // NewLedger returns the Ledger of a switch with rules.
 func NewLedger(rules []flow.InsideRule) *Ledger {
 	l := &Ledger{routers: map[uint16]uint32{}, routes: map[uint32]routeTable{}, addresses: map[uint32]map[entry.IP]addressState{}, departed: map[uint16]*Ledger{}}
+	l.virtualPrefixes = map[uint32]map[entry.Prefix]bool{}
 	l.Update(nil, rules)
 	return l
 }
@@ -171,6 +216,11 @@ func (l *Ledger) Replace(rules []flow.InsideRule) []OwnerChange {
 			}
 		}
 	}
+	for network, prefixes := range l.virtualPrefixes {
+		for prefix := range prefixes {
+			deletes = append(deletes, flow.InsideRule{Kind: flow.InsideVirtualPrefix, Network: network, Prefix: prefix})
+		}
+	}
 	return l.Update(deletes, rules)
 }
 
@@ -178,6 +228,7 @@ func (l *Ledger) Replace(rules []flow.InsideRule) []OwnerChange {
 func (l *Ledger) Update(deletes, puts []flow.InsideRule) []OwnerChange {
 	newZones := l.updateZones(deletes, puts)
 	formerRoutes, formerOwners := map[uint32]routeTable{}, map[address]entry.Owner{}
+	formerPrefixes := map[uint32]map[entry.Prefix]bool{}
 	for index, rule := range slices.Concat(deletes, puts) {
 		switch isPut := index >= len(deletes); rule.Kind {
 		case flow.InsideRoute:
@@ -185,6 +236,11 @@ func (l *Ledger) Update(deletes, puts []flow.InsideRule) []OwnerChange {
 				formerRoutes[rule.Router] = maps.Clone(l.routes[rule.Router])
 			}
 			setNested(l.routes, rule.Router, routeKey{rule.Prefix, rule.Priority}, address{rule.Network, rule.NextHop}, isPut)
+		case flow.InsideVirtualPrefix:
+			if _, found := formerPrefixes[rule.Network]; !found {
+				formerPrefixes[rule.Network] = maps.Clone(l.virtualPrefixes[rule.Network])
+			}
+			setNested(l.virtualPrefixes, rule.Network, rule.Prefix, true, isPut)
 		case flow.InsideNeighbor, flow.InsideVirtualIP:
 			key, state := address{rule.Network, rule.Prefix.IP}, l.addresses[rule.Network][rule.Prefix.IP]
 			if _, found := formerOwners[key]; !found {
@@ -201,8 +257,13 @@ func (l *Ledger) Update(deletes, puts []flow.InsideRule) []OwnerChange {
 	changedOwners := map[uint32][]OwnerChange{}
 	for key, former := range formerOwners {
 		if owner := l.addresses[key.network][key.ip].getOwner(); owner != former {
-			changedOwners[key.network] = append(changedOwners[key.network], OwnerChange{Prefix: entry.Prefix{IP: key.ip, Length: 32}, HadOwner: former != 0, HasOwner: owner != 0})
+			prefix := entry.Prefix{IP: key.ip, Length: 32}
+			hadOwner := former != 0 || isCovered(prefix, formerPrefixes[key.network]) || isCovered(prefix, l.virtualPrefixes[key.network])
+			changedOwners[key.network] = append(changedOwners[key.network], OwnerChange{Prefix: prefix, HadOwner: hadOwner, HasOwner: owner != 0})
 		}
+	}
+	for network, former := range formerPrefixes {
+		changedOwners[network] = l.appendPrefixChanges(changedOwners[network], network, former)
 	}
 	if len(changedOwners)+len(formerRoutes) == 0 {
 		return nil
@@ -216,6 +277,39 @@ func (l *Ledger) Update(deletes, puts []flow.InsideRule) []OwnerChange {
 			changes = l.routes[router].appendRouteChanges(changes, zone, former)
 		}
 		changes = l.routes[router].appendAddressChanges(changes, zone, changedOwners)
+	}
+	return changes
+}
+
+func isCovered(prefix entry.Prefix, prefixes map[entry.Prefix]bool) bool {
+	for other := range prefixes {
+		if coversPrefix(other, prefix) {
+			return true
+		}
+	}
+	return false
+}
+
+// appendPrefixChanges adds the addresses without a port that have left, or entered, the virtual prefixes of network. All their holders count as one owner.
+func (l *Ledger) appendPrefixChanges(changes []OwnerChange, network uint32, former map[entry.Prefix]bool) []OwnerChange {
+	for index, sets := range [...][2]map[entry.Prefix]bool{{former, l.virtualPrefixes[network]}, {l.virtualPrefixes[network], former}} {
+		for prefix := range sets[0] {
+			if isCovered(prefix, sets[1]) {
+				continue
+			}
+			change := OwnerChange{Prefix: prefix, HadOwner: index == 0, HasOwner: index == 1}
+			for other := range sets[1] {
+				if coversPrefix(prefix, other) {
+					change.Exceptions = append(change.Exceptions, other)
+				}
+			}
+			for ip := range l.addresses[network] {
+				if prefix.Contains(ip) {
+					change.Exceptions = append(change.Exceptions, entry.Prefix{IP: ip, Length: 32})
+				}
+			}
+			changes = append(changes, change)
+		}
 	}
 	return changes
 }
@@ -268,9 +362,13 @@ func (t routeTable) appendRouteChanges(changes []OwnerChange, zone uint16, forme
 func (t routeTable) appendAddressChanges(changes []OwnerChange, zone uint16, changedOwners map[uint32][]OwnerChange) []OwnerChange {
 	for key, target := range t {
 		for _, change := range changedOwners[target.network] {
-			if change.Zone = zone; target.ip == change.Prefix.IP {
+			change.Zone, change.Exceptions = zone, slices.Clip(change.Exceptions)
+			switch {
+			case target.ip != 0 && change.Prefix.Contains(target.ip) && newIndexedChange(change).contains(target.ip):
+				change.Prefix, change.Exceptions = key.prefix, nil
+			case target.ip == 0 && coversPrefix(change.Prefix, key.prefix):
 				change.Prefix = key.prefix
-			} else if target.ip != 0 || !key.prefix.Contains(change.Prefix.IP) {
+			case target.ip != 0 || !coversPrefix(key.prefix, change.Prefix):
 				continue
 			}
 			changes = t.appendChange(changes, change, key.priority)

@@ -92,6 +92,29 @@ func TestLedgerEndsTheTranslationsOfEachAddressThatChangesItsOwner(t *testing.T)
 	require.Greater(t, keptCount, 10*(changedCount+needlessCount))
 }
 
+func TestLedgerCountsAVirtualPrefixAsAnOwner(t *testing.T) {
+	for _, length := range []uint8{0, 24, 28} {
+		virtual := parseFlows(flow.AppendDeclared(nil, entry.Record{
+			Partition: entry.NewPartitionID(entry.PartitionNetwork, 1), Entry: entry.VirtualPrefix{Prefix: entry.Prefix{Length: length}}.Encode(),
+		})...)
+		newPort := func(ip entry.IP) []flow.InsideRule {
+			return parseFlows(flow.NewNeighbor(1, entry.Neighbor{IP: ip, Owner: 7}))
+		}
+		route := flow.NewRoute(1, entry.Route{Destination: entry.Prefix{Length: 24}, Connected: true, Network: 1})
+		ledger := NewLedger(slices.Concat(parseFlows(append(compileGateway(1, 11), route)...), virtual))
+		require.Equal(t, []OwnerChange{{Zone: 11, Prefix: entry.Prefix{IP: 1, Length: 32}, HadOwner: true, HasOwner: true}}, ledger.Update(nil, newPort(1)))
+
+		pending := ledger.Update(virtual, nil)
+		require.True(t, len(pending) == 1 && pending[0].HadOwner && !pending[0].HasOwner, pending)
+		arrival := ledger.Update(nil, newPort(2))
+		require.True(t, NewChangeSet(pending).MayOverlap(arrival[0]))
+		remaining := NewChangeSet(SubtractChanges(pending, arrival))
+		for ip, expected := range map[entry.IP]bool{1: false, 2: false, 3: true, 256: false} {
+			require.Equal(t, expected, remaining.Contains(11, ip), "%s in /%d", ip, length)
+		}
+	}
+}
+
 func TestDepartedGatewayKeepsTheOwnersFromBeforeItsDeparture(t *testing.T) {
 	rules := parseFlows(append(compileGateway(1, 11),
 		flow.NewRoute(1, entry.Route{Destination: entry.Prefix{Length: 24}, Connected: true, Network: 1}), flow.NewNeighbor(1, entry.Neighbor{IP: 1, Owner: 7}))...)

@@ -4,13 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,7 +16,6 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/flow"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/conntrack"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/gateway"
-	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/control"
 	"github.com/nalora-cloud/holdfast/internal/vswitch/ovs/openflow"
 	"github.com/nalora-cloud/holdfast/internal/wait"
 )
@@ -28,12 +25,6 @@ import (
 const (
 	// maxCheapListingCount bounds the entries that a write may list for a deletion that it could omit or defer.
 	maxCheapListingCount = 10_000
-	// minSourceFlushCount is the number of a source's entries from which one walk of the userspace table costs less than their lookups.
-	minSourceFlushCount = 32
-	// maxSourceFlushCount bounds the repetitions of that walk.
-	maxSourceFlushCount = 8
-	// maxTupleWalkCount bounds the walks for one source's entries without port numbers. The others expire.
-	maxTupleWalkCount = 16
 
 	taskTranslationFile auxiliaryTask = "save the addresses whose translations have ended"
 )
@@ -51,6 +42,8 @@ type translationOwners struct {
 	// pending has the changes whose entries may still exist. isSaved says that the file at path has some.
 	pending []gateway.OwnerChange
 	isSaved bool
+	// current has the changes of the write that is under way.
+	current []gateway.OwnerChange
 }
 
 func (o *translationOwners) loadPending(config Config) error {
@@ -139,103 +132,64 @@ func (s *Switch) endTranslations(change *tableChange) error {
 	}
 	owners.mutex.Lock()
 	changes := s.listOwnerChanges(change)
-	pending, isDue := gateway.NewChangeSet(owners.pending), false
-	for _, current := range changes {
-		isDue = isDue || current.HasOwner && (current.HadOwner || pending.MayOverlap(current))
-	}
-	// A former owner's hypervisor may have got the change later than this one, so a new owner repeats the deletion.
-	arrivals := slices.DeleteFunc(slices.Clone(changes), func(current gateway.OwnerChange) bool { return current.HadOwner })
-	owners.pending = append(owners.pending, slices.DeleteFunc(changes, func(current gateway.OwnerChange) bool { return !current.HadOwner })...)
+	// A listing must omit these connections until they are deleted or pending.
+	owners.current = changes
+	pending := gateway.NewChangeSet(owners.pending)
 	owners.mutex.Unlock()
 	if len(changes) == 0 {
 		return nil
 	}
-	if !isDue {
-		usage, err := s.getDatapath().readConntrackUsage()
-		isDue = err != nil || usage.Count <= maxCheapListingCount
+	usage, err := s.getDatapath().readConntrackUsage()
+	isCheap := err != nil || usage.Count <= maxCheapListingCount
+	var due, deferred []gateway.OwnerChange
+	for _, current := range changes {
+		// A former owner's hypervisor may have got the change later than this one, so in a small table every new owner repeats the deletion.
+		if current.HasOwner && (current.HadOwner || isCheap || pending.MayOverlap(current)) {
+			due = append(due, current)
+		} else if current.HadOwner {
+			deferred = append(deferred, current)
+		}
 	}
-	if isDue {
-		return s.deletePendingTranslations(s.link, arrivals)
+	if len(due) > 0 || isCheap {
+		owners.walkMutex.Lock()
+		defer owners.walkMutex.Unlock()
+	}
+	if unfinished, err := s.deleteTranslations(gateway.NewChangeSet(due)); len(unfinished) > 0 {
+		s.logger.Warn("cannot delete only the translations of a former owner; flushing the zones of their gateways", "zones", unfinished, "error", err)
+		if err := s.link.FlushZones(unfinished); err != nil {
+			return err
+		}
+	}
+	if isCheap {
+		unfinished, _ := s.deleteTranslations(gateway.NewChangeSet(deferred)) // endTranslationsContinuously reports a failure.
+		deferred = slices.DeleteFunc(deferred, func(current gateway.OwnerChange) bool { return !slices.Contains(unfinished, current.Zone) })
 	}
 	owners.mutex.Lock()
 	defer owners.mutex.Unlock()
+	owners.pending, owners.current = append(gateway.SubtractChanges(owners.pending, due), deferred...), nil
 	s.reportAuxiliaryTask(taskTranslationFile, owners.savePending())
 	return nil
 }
 
-// deletePendingTranslations also deletes those of others.
-func (s *Switch) deletePendingTranslations(current *link, others []gateway.OwnerChange) error {
+// deletePendingTranslations leaves what exceeds its budget to the next call.
+func (s *Switch) deletePendingTranslations() error {
 	owners := &s.gateways.owners
 	owners.walkMutex.Lock()
 	defer owners.walkMutex.Unlock()
 	owners.mutex.Lock()
-	changes, pendingCount := gateway.NewChangeSet(slices.Concat(owners.pending, others)), len(owners.pending)
+	changes, pendingCount := gateway.NewChangeSet(owners.pending), len(owners.pending)
 	// Another gateway or a port may have the zone of a departed gateway by now.
 	maps.DeleteFunc(changes, func(zone uint16, _ *gateway.ZoneChanges) bool {
 		return owners.ledger == nil || !owners.ledger.KnowsZone(zone)
 	})
 	owners.mutex.Unlock()
-	if zones := s.removeEmptyZones(s.getDatapath(), slices.Collect(maps.Keys(changes))); len(zones) > 0 {
-		if err := s.getDatapath().deleteBySource(zones, changes.Contains); err != nil {
-			s.logger.Warn("cannot delete the translations of a former owner; flushing the zones of their gateways", "error", err)
-			if err := current.FlushZones(zones); err != nil {
-				return err
-			}
-		}
-	}
+	unfinished, err := s.deleteTranslations(changes)
 	owners.mutex.Lock()
 	defer owners.mutex.Unlock()
-	owners.pending = owners.pending[pendingCount:]
+	remaining := slices.DeleteFunc(owners.pending[:pendingCount], func(current gateway.OwnerChange) bool { return !slices.Contains(unfinished, current.Zone) })
+	owners.pending = append(remaining, owners.pending[pendingCount:]...)
 	s.reportAuxiliaryTask(taskTranslationFile, owners.savePending())
-	return nil
-}
-
-func (d datapath) deleteBySource(zones []uint16, isSelected conntrack.SourceFilter) error {
-	if d.kind == kernelDatapath {
-		return control.RunInNamespace(d.runDirectory, func() error { return conntrack.DeleteBySource(isSelected) })
-	}
-	for _, zone := range zones {
-		if err := d.deleteUserspaceEntries(fmt.Sprint("zone=", zone), isSelected, maxSourceFlushCount); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// deleteUserspaceEntries flushes a source with many entries at most roundCount times.
-func (d datapath) deleteUserspaceEntries(zoneArgument string, isSelected conntrack.SourceFilter, roundCount int) error {
-	output, err := d.runCommand("dump-conntrack", zoneArgument)
-	if err != nil {
-		return err
-	}
-	sources, isFlushed := conntrack.ParseSourceTuples(output, isSelected), false
-	for source, tuples := range sources {
-		// Such a flush needs Open vSwitch 3.1. It spares ICMP, and the entries that its deletions move within the table.
-		if roundCount > 0 && len(tuples.WithPorts) >= minSourceFlushCount && d.flushTuple(zoneArgument, fmt.Sprint("ct_nw_src=", source)) == nil {
-			isFlushed = true
-		}
-	}
-	if isFlushed {
-		return d.deleteUserspaceEntries(zoneArgument, isSelected, roundCount-1)
-	}
-	for _, tuples := range sources {
-		for _, tuple := range append(tuples.WithPorts, tuples.WithoutPorts[:min(len(tuples.WithoutPorts), maxTupleWalkCount)]...) {
-			if err := d.flushTuple(zoneArgument, tuple); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// flushTuple succeeds for an entry that has expired.
-func (d datapath) flushTuple(zoneArgument, tuple string) error {
-	_, err := d.runCommand("flush-conntrack", zoneArgument, tuple)
-	// Open vSwitch 3.1.0 takes the datapath's name for a tuple.
-	if err != nil && strings.Contains(err.Error(), "field "+d.getName()) {
-		_, err = control.RunCommand(d.runDirectory, "dpctl/flush-conntrack", zoneArgument, tuple)
-	}
-	if err != nil && !errors.Is(err, control.ErrNoAnswer) && strings.Contains(err.Error(), "No such file") {
+	if errors.Is(err, errDeletionTooCostly) {
 		return nil
 	}
 	return err
@@ -257,7 +211,7 @@ func (s *Switch) endTranslationsContinuously(ctx context.Context) {
 		s.mutex.Unlock()
 		start := time.Now()
 		if isDue && current != nil && s.isOwned.Load() {
-			if err := s.deletePendingTranslations(current, nil); err != nil && ctx.Err() == nil {
+			if err := s.deletePendingTranslations(); err != nil && ctx.Err() == nil {
 				s.logger.Warn("cannot delete the translations of a deleted port", "error", err)
 			}
 		}
@@ -276,7 +230,7 @@ func (s *Switch) listOwnedTranslations(zones []uint16) (conntrack.Translations, 
 	if owners.ledger == nil {
 		return nil, err
 	}
-	pending := gateway.NewChangeSet(owners.pending)
+	pending := gateway.NewChangeSet(slices.Concat(owners.pending, owners.current))
 	for zone, connections := range translations {
 		translations[zone] = connections[:0]
 		sourceOwners := map[entry.IP]uint32{}
