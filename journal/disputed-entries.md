@@ -24,7 +24,7 @@ A second tester (a model) broke four things in that fix:
 - The check for members of release 4 precedes the proposal. Concurrent writes took a transaction above a budget afterwards, release 4 applied what this release rejected, and a write that depended on it was lost at the upgrade. A proposer that follows release 4 now says so in its nonce, and every replica charges its entries as release 4 does (`TestMembersOfRelease4AndThisReleaseAgreeWhileTheBudgetChanges`).
 - With writes of the upload's own tenant, the witness cannot decide, and an upgraded majority stops at once. That is open: the earlier release records neither the base of its speculation nor its answer.
 
-A third tester (a model) ran release 4, this release, release 4, release 5 and this release. `previous-release` still said 4, so the upgrade applied what release 5 had rejected, and lost a later write. A ring that was formatted without its mirror now shows such a run. An interrupted start looks the same, so the release then counts as unknown (`TestRunOfRelease5AfterADowngradeToRelease4IsNoticed`).
+A third tester (a model) ran release 4, this release, release 4, release 5 and this release. `previous-release` still said 4, so the upgrade applied what release 5 had rejected, and lost a later write. A ring that was formatted without its mirror now shows such a run. An interrupted start looks the same, so the release then counts as unknown (`TestRunOfRelease5AfterADowngradeToRelease4IsNoticed`). The same tester returned followers of release 5 to release 4 in an idle cluster. They kept release 5's runtime record, and dropped the entry at the upgrade. A record that is older than Pebble's last start now proves nothing (`TestIdleRunOfRelease4AfterRelease5IsNotTakenForRelease5`).
 
 **Tests.** `TestEachReleaseComputesTheSameCostsOutcomesAndState` builds the state machine of releases 2 to 5 from the history, and probes generated transactions at the edge of each budget. `TestUpgradeKeepsTheOutcomeOnWhichReleases4And5Disagree`, `TestMembersOfRelease4AndThisReleaseAgreeWhicheverProposes` and `TestControllerThatCannotTellTheReleaseStopsUntilTheOperatorDecides` run the released binaries. `TestCommitThatAnEarlierReleaseHasAcknowledgedThroughAStalePlanIsApplied` covers the plans.
 

@@ -64,7 +64,11 @@ type releaseEvidence struct {
 
 func readReleaseEvidence(fileSystem vfs.FS, dataDirectory, runtimeDirectory string) releaseEvidence {
 	logDirectory := fileSystem.PathJoin(dataDirectory, logDirectoryName)
-	return releaseEvidence{logstore.HasRing(fileSystem, logDirectory), logstore.HasUnmirroredRing(fileSystem, logDirectory), logstore.ReadRecordClock(runtimeDirectory)}
+	clock := logstore.ReadRecordClock(runtimeDirectory)
+	if clock == logstore.RecordClockMicroseconds && logstore.IsRecordOfEarlierStart(fileSystem, logDirectory, runtimeDirectory) {
+		clock = logstore.RecordClockUnknown // Release 4 may have run since, without a write.
+	}
+	return releaseEvidence{logstore.HasRing(fileSystem, logDirectory), logstore.HasUnmirroredRing(fileSystem, logDirectory), clock}
 }
 
 // updatePreviousRelease returns Provenance.PreviousRelease, after it has stored it.

@@ -18,6 +18,7 @@ import (
 	"github.com/nalora-cloud/holdfast/internal/bench/cluster"
 	"github.com/nalora-cloud/holdfast/internal/intent"
 	"github.com/nalora-cloud/holdfast/internal/testbed/clustertest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
@@ -196,6 +197,37 @@ func TestWaitRefusesAVersionThatALostLeaderHasReplaced(t *testing.T) {
 	getWaitError := f.forceQuorumAfterKills(survivor)
 	f.requireOutcome(getWaitError(replacedVersion), "out_of_range", "may be lost")
 	require.NoError(t, getWaitError(keptVersion))
+}
+
+func TestExpectedVersionThatALostLeaderHasReplacedMatchesNoResource(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "the put has matched a lost version", func(t *testing.T) {
+		f := startFixture(t, cluster.Options{VoterCount: 3, ProxyPeers: true})
+		survivor, _ := f.findRoles()
+		service := f.dial(survivor)
+		putContended := func(index int) *holdfastv1.Operation {
+			return putNetwork("contended", fmt.Sprintf("10.%d.0.0/24", index))
+		}
+		mustCall(f, service.Apply, client.NewApplyRequest(putNetwork("kept", "10.0.0.0/24")))
+		f.Isolate(survivor)
+		ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+		defer cancel()
+		var puts sync.WaitGroup
+		for index := range 20 {
+			puts.Go(func() { _, _ = service.Apply(ctx, connect.NewRequest(client.NewApplyRequest(putContended(index)))) }) // None commits.
+		}
+		puts.Wait()
+		var lostVersions []uint64
+		for index := range 30 {
+			lostVersions = append(lostVersions, f.apply(putContended(100+index)))
+		}
+		f.forceQuorumAfterKills(survivor)
+		service = f.dial(survivor)
+		for _, version := range lostVersions {
+			put := putContended(200)
+			put.ExpectedVersion = &version
+			require.Error(t, getCallError(f, service.Apply, client.NewApplyRequest(put)), "the put has matched a lost version")
+		}
+	})
 }
 
 // No later write has stored the commit index of the last change.

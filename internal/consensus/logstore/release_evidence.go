@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,4 +60,15 @@ func ReadRecordClock(directory string) RecordClock {
 		return RecordClockNanoseconds
 	}
 	return RecordClockMicroseconds
+}
+
+// IsRecordOfEarlierStart reports whether the store in directory was opened after the last write of the runtime record.
+// Releases 4 and 5 write that record only with the log, and Pebble writes its options at each start.
+func IsRecordOfEarlierStart(fileSystem vfs.FS, directory, runtimeDirectory string) bool {
+	record, err := os.Stat(filepath.Join(runtimeDirectory, RecordFileName))
+	names, _ := fileSystem.List(directory) // Open reports an error.
+	return err == nil && slices.ContainsFunc(names, func(name string) bool {
+		options, err := fileSystem.Stat(fileSystem.PathJoin(directory, name))
+		return err == nil && strings.HasPrefix(name, "OPTIONS-") && options.ModTime().After(record.ModTime())
+	})
 }

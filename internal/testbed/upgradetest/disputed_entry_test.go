@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -174,4 +175,20 @@ func TestRunOfRelease5AfterADowngradeToRelease4IsNoticed(t *testing.T) {
 	require.NoError(t, d.Controllers[0].Stop(d.ctx))
 	d.requireStopUntilDecision(previousVersion+1, intent.DecisionRejected)
 	d.requireBinding(false)
+}
+
+func TestIdleRunOfRelease4AfterRelease5IsNotTakenForRelease5(t *testing.T) {
+	t.Parallel()
+	d := startDispute(t, release.FourthCommit, 1)
+	version, err := d.Commit(d.ctx, putProviderPort("hv-0"))
+	require.NoError(t, err)
+	d.replaceController(0, release.GetBinaryAt(t, release.Commit))
+	controller := d.Controllers[0]
+	require.NoError(t, controller.Stop(d.ctx))
+	// A follower of release 4 that stores nothing opens Pebble, and leaves the runtime record of release 5.
+	paths, err := filepath.Glob(filepath.Join(controller.DataDirectory, "log", "OPTIONS-*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Chtimes(paths[0], time.Time{}, time.Now().Add(time.Second)))
+	d.requireStopUntilDecision(version, intent.DecisionApplied)
+	d.requireBinding(true)
 }
