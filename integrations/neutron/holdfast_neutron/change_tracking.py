@@ -30,6 +30,7 @@ from holdfast_neutron.kinds import (
     create_keys,
     group_ids,
 )
+from holdfast_neutron.locks import lock_names
 from holdfast_neutron.spelling import normalize_id
 
 # A subnet is part of its network's resource.
@@ -92,6 +93,8 @@ class TransactionChanges:
     unbound_port_ids: set[str] = field(default_factory=set)
     # The addresses of the deleted pairs, whose floating IPs may have lost their last port.
     released_addresses: set[str] = field(default_factory=set)
+    # The ports that have lost a fixed IP.
+    readdressed_port_ids: set[str] = field(default_factory=set)
     deleted_port_network_ids: set[str] = field(default_factory=set)
     # The network_id and ip_version of each.
     created_subnets: set[tuple[str, int]] = field(default_factory=set)
@@ -99,6 +102,7 @@ class TransactionChanges:
 
 
 def install_hooks() -> None:
+    db_api.sqla_listen(Session, "before_flush", record_group_dependents)
     db_api.sqla_listen(Session, "after_flush", record_flushed_rows)
     db_api.sqla_listen(Session, "before_commit", submit_changes)
     db_api.sqla_listen(Session, "after_transaction_end", discard_changes)
@@ -125,6 +129,19 @@ def iterate_tracked_rows(rows: Any) -> Iterator[tuple[Any, Source, Key]]:
             yield row, source, create_key(source.kind, row, source.id_column)
 
 
+def record_group_dependents(session: Session, _flush_context: Any, _instances: Any) -> None:
+    """The deletion of a group cascades to rows that are newer than the snapshot, which only an earlier locking read sees."""
+    if deleted_ids := {row.id for row in session.deleted if get_table(row) is reader.groups}:
+        for kind, statement in (
+            (PORT, reader.PORTS_OF_GROUPS),
+            (SECURITY_RULE, reader.RULES_OF_GROUPS),
+            (SECURITY_RULE, reader.RULES_OF_REMOTE_GROUPS),
+        ):
+            get_changes(session).changed |= create_keys(
+                kind, reader.fetch_latest_ids(session.connection(), statement, deleted_ids)
+            )
+
+
 def record_flushed_rows(session: Session, _flush_context: Any) -> None:
     def record_row(row: Any, source: Source, key: Key, *, is_deleted: bool = False) -> None:
         changes = get_changes(session)
@@ -148,6 +165,8 @@ def record_flushed_rows(session: Session, _flush_context: Any) -> None:
             get_changes(session).deleted.add(key)
         if get_table(row) is reader.ports:
             get_changes(session).deleted_port_network_ids.add(row.network_id)
+        elif get_table(row) is reader.allocations:
+            get_changes(session).readdressed_port_ids.add(key.id)
         elif get_table(row) is reader.pairs:
             get_changes(session).released_addresses.add(str(row.ip_address).removesuffix("/32"))
     for row, source, key in iterate_tracked_rows(session.dirty):
@@ -184,6 +203,8 @@ def submit_changes(session: Session) -> None:
         # Neutron writes no DOWN if its snapshot has that status, although the former host's ACTIVE may have committed since.
         is_outdated = sa.and_(reader.ports.c.id.in_(changes.unbound_port_ids), reader.ports.c.status == constants.ACTIVE)
         connection.execute(reader.ports.update().where(is_outdated).values(status=constants.DOWN))
+    # The association of a floating IP takes the same lock, so the snapshot has all floating IPs of these ports.
+    lock_names(connection, changes.readdressed_port_ids - group_ids(changes.deleted)[PORT])
     to_validate = resolve_keys(connection, changes.to_validate - changes.deleted, changes.created)
     validation.validate_resources(connection, to_validate)
     for network_id, ip_version in changes.created_subnets:

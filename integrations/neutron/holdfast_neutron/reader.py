@@ -349,6 +349,9 @@ GATEWAY_ROUTERS_OF_PHYSICAL_NETWORKS = (
     .where(segments.c.physical_network.in_(IDS))
 )
 FLOATING_IPS_OF_ROUTERS = sa.select(floating_ips.c.id).where(floating_ips.c.router_id.in_(IDS))
+PORTS_OF_GROUPS = sa.select(memberships.c.port_id).where(memberships.c.security_group_id.in_(IDS))
+RULES_OF_GROUPS = sa.select(rules.c.id).where(rules.c.security_group_id.in_(IDS))
+RULES_OF_REMOTE_GROUPS = sa.select(rules.c.id).where(rules.c.remote_group_id.in_(IDS))
 PORTS_OF_POLICIES = sa.select(port_policies.c.port_id).where(port_policies.c.policy_id.in_(IDS))
 NETWORKS_OF_POLICIES = sa.select(network_policies.c.network_id).where(network_policies.c.policy_id.in_(IDS))
 # The groups of other projects that ports, or rules, name.
