@@ -18,9 +18,22 @@
 
 `Deployment` now opens each of the workers' connections, and checks the markers, the ID and the lease in one statement. A worker takes the ID anew for each term of its lease.
 
+## What a second tester found
+
+An independent tester (a model) then got three databases past both checks.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The load of a stopped Neutron's dump was interrupted, and a running VM's port lost its addresses or groups | No worker had replaced the marker, so the three tables agreed throughout | A comparison writes nothing while the first table is newer than the last. It does not stop queued writes, because a copy of the server's files can give the same times. |
+| Neutron's tables were truncated, one request created a default group, and all intent was deleted | Any row in `standardattributes` passed the check | The driver keeps a row of its own there. |
+| The database's address moved to a stale replica for 15 s, and two running VMs' ports were deleted | A consistent older database passes every check of completeness | Each batch raises a counter in the database and writes it to the fence. A database whose counter is behind gets no automatic repair until `repair` runs or nothing differs. The fence's version could not serve, because it is also ahead after a crash between a write and its record. |
+
+**Cost.** Four more statements per batch, one of them a commit. After a failover that has lost commits, the hourly comparison waits for the operator. Stopping the queue too would have made each such failover an outage.
+
 ## What remains
 
-- A dump of the previous release has no marker. Loaded over a newer database it looks like an interrupted load, and needs `repair --assume-complete`. So can a dump that is loaded before the marker has changed.
+- A dump of the previous release has no marker. Loaded over a newer database it looks like an interrupted load, and needs `repair --assume-complete`.
+- A change that is queued in a stale replica, or in a half-loaded dump of a stopped Neutron, is written from that database.
 - Rows that vanish without a trace in other tables, while the markers stay, look like deletions.
 
 ## Tests

@@ -20,3 +20,7 @@
 **Cost.** An outage is published about 1 s later when calls fail at once, and up to 4 s later when they time out, both by calculation.
 
 **Tests.** `tests/unit/test_lease.py`, `tests/unit/test_jobs.py`, and the last three tests of `tests/system/test_containment.py`.
+
+## A server that is cut off before its commit
+
+An independent tester (a model) cut one server off from MariaDB just before a `COMMIT`. The healthy server's workers then wrote one batch per 30 s. MariaDB scans a small table for `DELETE ... WHERE sequence IN (...)`, and so waited for the dead request's queue row. The updates of statuses now force the primary key. That hint did not stop the scan of the `DELETE`, whose list therefore drives a join, at 10 ms for 500 rows. One statement per row would have cost 500 commits per batch. The test is `test_unfinished_transaction_delays_no_deletion_of_queue_rows`.

@@ -11,7 +11,7 @@ import sqlalchemy as sa
 from sqlalchemy.engine import Connection
 
 from holdfast_neutron.kinds import Key
-from holdfast_neutron.tables import changes
+from holdfast_neutron.tables import MYSQL_DIALECTS, PRIMARY_KEY_HINT, changes
 
 # Holdfast's resource may differ from Neutron's.
 INTENT = "intent"
@@ -34,7 +34,12 @@ def read_keys(connection: Connection, queue: str, limit: int | None = None) -> d
 
 
 def delete_rows(connection: Connection, sequences: Collection[int]) -> None:
-    if sequences:
+    if sequences and connection.dialect.name in MYSQL_DIALECTS:
+        # MariaDB scans for DELETE with IN even with the hint, so the list drives a join.
+        listed = " UNION ALL ".join(f"SELECT {sequence:d} AS sequence" for sequence in sequences)
+        join = f"({listed}) listed STRAIGHT_JOIN {changes.name} queued {PRIMARY_KEY_HINT} ON queued.sequence = listed.sequence"
+        connection.execute(sa.text(f"DELETE queued FROM {join}"))
+    elif sequences:
         connection.execute(changes.delete().where(changes.c.sequence.in_(list(sequences))))
 
 

@@ -105,6 +105,7 @@ def run_repair(deployment: Deployment) -> int:
     comparison.queue_repairs(deployment, differences)
     drain_queue(deployment)
     with deployment.connect_without_transaction() as connection:
+        tables.set_variable(connection, tables.ROLLBACK, "")
         tables.set_variable(connection, tables.COMPARISON_ERROR, "")
     return print_rejections(deployment)
 

@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator, Mapping
 from oslo_log import log
 from sqlalchemy.engine import Connection
 
-from holdfast_neutron import change_queue, guard, kinds, tables
+from holdfast_neutron import change_queue, guard, kinds, rollback, tables
 from holdfast_neutron.client import JSON, PAGE_SIZE
 from holdfast_neutron.deployment import Deployment
 from holdfast_neutron.difference import Difference, find_difference, get_dependency_rank, is_owned
@@ -17,7 +17,7 @@ from holdfast_neutron.kinds import Key
 from holdfast_neutron.spelling import escape_message, is_storable
 
 LOG = log.getLogger(__name__)
-# The delay before a comparison that has found the database incomplete is repeated.
+# The delay before a comparison that has found the database incomplete or rolled back is repeated.
 INCOMPLETE_RETRY_SECONDS = 60
 
 
@@ -75,6 +75,17 @@ def check_differences(deployment: Deployment, differences: Collection[Difference
             guard.check_integrity(connection, deleted_kinds)
 
 
+def check_rollback(deployment: Deployment, differences: Collection[Difference], initial_rollback: str) -> None:
+    """initial_rollback is the variable's value from before the comparison. It is cleared if nothing is to be written."""
+    fence = deployment.fetch_fence()
+    with deployment.connect_without_transaction() as connection:
+        rollback.detect_rollback(connection, fence)
+        if not any(difference.operation for difference in differences):
+            tables.replace_variable(connection, tables.ROLLBACK, initial_rollback, "")
+        elif tables.get_variable(connection, tables.ROLLBACK):
+            raise rollback.RolledBackDatabaseError
+
+
 def queue_repairs(deployment: Deployment, differences: Collection[Difference]) -> None:
     """The synchronizer compares each key again before it writes, so a stale difference is harmless."""
     keys = (difference.key for difference in sorted(differences, key=get_dependency_rank) if is_storable(difference.key.id))
@@ -89,17 +100,18 @@ def request_comparison(connection: Connection) -> None:
 
 def repair_if_due(deployment: Deployment, interval_seconds: float) -> None:
     with deployment.open_transaction() as connection:
-        compared_at = tables.get_variable(connection, tables.COMPARED_AT)
+        compared_at, initial_rollback = (tables.get_variable(connection, name) for name in (tables.COMPARED_AT, tables.ROLLBACK))
     if abs(time.time() - float(compared_at.split()[0])) < interval_seconds:
         return
     try:
         differences = list(find_differences(deployment))
         check_differences(deployment, differences)
+        check_rollback(deployment, differences, initial_rollback)
         queue_repairs(deployment, differences)
     except Exception as error:
         with deployment.connect_without_transaction() as connection:
             tables.set_variable(connection, tables.COMPARISON_ERROR, escape_message(str(error) or repr(error)))
-            if isinstance(error, guard.IncompleteDatabaseError):
+            if isinstance(error, guard.IncompleteDatabaseError | rollback.RolledBackDatabaseError):
                 postponed_at = time.time() - max(interval_seconds - INCOMPLETE_RETRY_SECONDS, 0)
                 tables.replace_variable(connection, tables.COMPARED_AT, compared_at, str(postponed_at))
         raise

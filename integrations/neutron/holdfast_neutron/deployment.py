@@ -12,7 +12,7 @@ from holdfast_neutron import guard, lease, tables
 from holdfast_neutron.client import JSON, Client
 from holdfast_neutron.difference import OWNER_LABEL, Difference, find_difference
 from holdfast_neutron.isolation import ReadFailure, read_isolated
-from holdfast_neutron.kinds import Key, group_ids
+from holdfast_neutron.kinds import SECURITY_GROUP, Key, group_ids
 
 
 @dataclasses.dataclass(frozen=True)
@@ -30,6 +30,13 @@ class Deployment:
     @property
     def owner_labels(self) -> dict[str, str]:
         return {OWNER_LABEL: self.id}
+
+    @property
+    def fence_id(self) -> str:
+        return f"neutron-{self.id}-fence"
+
+    def fetch_fence(self) -> JSON | None:
+        return self.client.get_resource(SECURITY_GROUP, self.fence_id)
 
     def bind_lease(self, held_lease: lease.Lease) -> "Deployment":
         """The result's transactions fail once the current term of held_lease has ended."""

@@ -2,7 +2,7 @@
 
 A dump is loaded one table after the other, in the order of their names, so a missing row does not always mean a deletion.
 The first table, the last table and holdfast_variables therefore hold the same marker, which the intent worker keeps
-replacing. The three differ, or are missing, from the start of a load to its end.
+replacing. The three differ, or are missing, from the start of a load to its end, unless no worker ran since the dump.
 """
 
 import contextlib
@@ -18,6 +18,11 @@ from holdfast_neutron import kinds, reader, tables
 
 REMEDY = "If no dump is being loaded and the database is complete, run holdfast-neutron repair --assume-complete"
 MARKER_TABLES = (tables.first_marker, tables.variables, tables.last_marker)
+# The resource_type of the driver's row in standardattributes, which is lost with Neutron's rows.
+SENTINEL_TYPE = "holdfast_sentinel"
+CREATION_TIME = sa.text(
+    "SELECT create_time FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = :name"
+)
 
 
 class IncompleteDatabaseError(Exception):
@@ -58,7 +63,11 @@ def create_markers(engine: Engine) -> None:
 
 def reset_markers(engine: Engine) -> None:
     """Declares that the database is complete."""
+    if is_load_unfinished(engine):
+        tables.last_marker.drop(engine)
+        tables.create_tables(engine)
     with engine.begin() as connection:
+        connection.execute(reader.attributes.delete().where(reader.attributes.c.id.in_(list_sentinel_ids(connection))))
         for table in MARKER_TABLES:
             connection.execute(table.delete().where(table.c.name == tables.MARKER))
         insert_markers(connection)
@@ -68,6 +77,22 @@ def insert_markers(connection: Connection) -> None:
     marker = str(uuid.uuid4())
     for table in MARKER_TABLES:
         connection.execute(table.insert().values(name=tables.MARKER, value=marker))
+    connection.execute(reader.attributes.insert().values(resource_type=SENTINEL_TYPE))
+
+
+def list_sentinel_ids(connection: Connection) -> list[int]:
+    statement = sa.select(reader.attributes.c.id).where(reader.attributes.c.resource_type == SENTINEL_TYPE)
+    return list(connection.execute(statement).scalars())
+
+
+def is_load_unfinished(connection: Connection | Engine) -> bool:
+    """A load creates the first table first. A copy of the server's files may too, so this stops only comparisons."""
+    if connection.dialect.name not in tables.MYSQL_DIALECTS:
+        return False
+    first, last = (
+        connection.execute(CREATION_TIME, {"name": table.name}).scalar() for table in (tables.first_marker, tables.last_marker)
+    )
+    return bool(first and last and first > last)
 
 
 def replace_markers(connection: Connection) -> None:
@@ -87,8 +112,10 @@ def check_integrity(connection: Connection, deleted_kinds: Collection[str]) -> N
         return connection.execute(sa.select(1).select_from(table).where(*conditions).limit(1)).first() is not None
 
     attributes = reader.attributes
-    if not has_rows(attributes):
-        raise IncompleteDatabaseError(f"the table {attributes.name} is empty")
+    if is_load_unfinished(connection):
+        raise IncompleteDatabaseError(f"the table {tables.first_marker.name} was created after {tables.last_marker.name}")
+    if not list_sentinel_ids(connection):
+        raise IncompleteDatabaseError(f"the table {attributes.name} has lost its row with the resource_type {SENTINEL_TYPE}")
     for table in (kinds.KINDS[kind].table for kind in deleted_kinds):
         if not has_rows(table) and has_rows(attributes, attributes.c.resource_type == table.name):
             raise IncompleteDatabaseError(f"the table {table.name} is empty, but {attributes.name} has rows for it")

@@ -11,8 +11,8 @@ from sqlalchemy.engine import Engine
 from holdfast_neutron import lease
 from holdfast_neutron.client import Client, RejectedError, UnavailableError
 from holdfast_neutron.deployment import Deployment, read_deployment
-from holdfast_neutron.fence import fetch_version
 from holdfast_neutron.guard import IncompleteDatabaseError, ReplacedDatabaseError
+from holdfast_neutron.rollback import RolledBackDatabaseError
 
 LOG = log.getLogger(__name__)
 FIRST_RETRY_DELAY_SECONDS, MAX_RETRY_DELAY_SECONDS = 0.1, 2
@@ -20,7 +20,13 @@ FIRST_RETRY_DELAY_SECONDS, MAX_RETRY_DELAY_SECONDS = 0.1, 2
 STALL_SECONDS = 3
 # Each call has a timeout, but a peer that keeps sending can evade it. Nova waits 300 s for a port.
 MAX_RUN_SECONDS = 120
-EXPECTED_ERRORS = (UnavailableError, IncompleteDatabaseError, ReplacedDatabaseError, lease.LeaseLostError)
+EXPECTED_ERRORS = (
+    UnavailableError,
+    IncompleteDatabaseError,
+    ReplacedDatabaseError,
+    RolledBackDatabaseError,
+    lease.LeaseLostError,
+)
 
 
 @dataclass
@@ -118,7 +124,7 @@ class Job:
 
 def can_read_holdfast(deployment: Deployment) -> bool:
     try:
-        fetch_version(deployment)
+        deployment.fetch_fence()
     except (UnavailableError, RejectedError):
         return False
     return True

@@ -6,12 +6,12 @@ agents. This module repeats only what callers see: the revision number, updated_
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import sqlalchemy as sa
 from sqlalchemy.engine import Connection
 
-from holdfast_neutron import change_queue, kinds, reader
+from holdfast_neutron import change_queue, kinds, reader, tables
 from holdfast_neutron.kinds import Key
 from holdfast_neutron.reader import attributes
 
@@ -43,6 +43,13 @@ def read_revisions(connection: Connection, keys: Iterable[Key]) -> dict[Key, Rev
     return revisions
 
 
+def update_rows(connection: Connection, table: Any, ids: Collection[Any], **values: Any) -> None:
+    statement = table.update().where(table.c.id.in_(ids)).values(values)
+    for dialect_name in tables.MYSQL_DIALECTS:
+        statement = statement.with_hint(tables.PRIMARY_KEY_HINT, dialect_name=dialect_name)
+    connection.execute(statement)
+
+
 def write_statuses(connection: Connection, changes: Collection[StatusChange]) -> None:
     """Skips the resources that have changed since their revision, or are locked. connection must be in a transaction."""
     dialect = connection.dialect
@@ -55,12 +62,10 @@ def write_statuses(connection: Connection, changes: Collection[StatusChange]) ->
     for change in current_changes:
         ids_by_status[change.key.kind, change.status].append(change.key.id)
     for (kind, status), ids in ids_by_status.items():
-        table = kinds.KINDS[kind].table
-        connection.execute(table.update().where(table.c.id.in_(ids)).values(status=status))
+        update_rows(connection, kinds.KINDS[kind].table, ids, status=status)
     if attribute_ids := [change.revision.attribute_id for change in current_changes]:
         # SQLAlchemy adds updated_at.
-        statement = attributes.update().values(revision_number=attributes.c.revision_number + 1)
-        connection.execute(statement.where(attributes.c.id.in_(attribute_ids)))
+        update_rows(connection, attributes, attribute_ids, revision_number=attributes.c.revision_number + 1)
     change_queue.add_keys(connection, change_queue.NOVA, (change.key for change in current_changes if change.has_nova_event))
     # A report may have changed meanwhile, floating IPs follow their ports, and a skipped change needs a new decision.
     change_queue.add_keys(connection, change_queue.STATUS, (change.key for change in changes))

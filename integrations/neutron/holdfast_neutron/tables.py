@@ -16,6 +16,9 @@ METADATA = sa.MetaData()
 STATEMENT_TIMEOUT_SECONDS = 30
 # The server then ends the transaction, so that a process that is paused or cut off does not keep its locks.
 IDLE_TRANSACTION_TIMEOUT_SECONDS = 20
+MYSQL_DIALECTS = ("mysql", "mariadb")
+# The server otherwise scans a small table for a list of keys, and then waits for the lock of any row.
+PRIMARY_KEY_HINT = "FORCE INDEX (PRIMARY)"
 
 
 def define_table(name: str, *columns: Any) -> Any:
@@ -74,8 +77,10 @@ FENCE_VERSION = "fence_version"
 COMPARED_AT = "compared_at"
 # Why the last full comparison failed, or the empty string.
 COMPARISON_ERROR = "comparison_error"
-INITIAL_VALUES = dict.fromkeys((OUTAGE, INTENT_LEASE, STATUS_LEASE, NOVA_LEASE, COMPARISON_ERROR), "")
-INITIAL_VALUES |= {FENCE_VERSION: "0", COMPARED_AT: "0"}
+# The number of batches begun, and a nonce if Holdfast had a higher one or else the empty string: see rollback.py.
+BATCH_COUNT, ROLLBACK = "batch_count", "rollback"
+INITIAL_VALUES = dict.fromkeys((OUTAGE, INTENT_LEASE, STATUS_LEASE, NOVA_LEASE, COMPARISON_ERROR, ROLLBACK), "")
+INITIAL_VALUES |= {FENCE_VERSION: "0", COMPARED_AT: "0", BATCH_COUNT: "0"}
 
 
 def get_engine() -> Engine:

@@ -122,6 +122,24 @@ def test_holder_without_a_path_to_holdfast_loses_the_lease(cloud: Cloud, project
         job.release_lease()
 
 
+def test_unfinished_transaction_delays_no_deletion_of_queue_rows(cloud: Cloud) -> None:
+    keys = [Key(PORT, f"port-{index}") for index in range(50)]
+    with cloud.database.engine.connect() as request, request.begin() as transaction:
+        for batch_size in (1, 8, len(keys)):
+            with cloud.database.engine.begin() as connection:
+                change_queue.add_keys(request, "unread", keys[:1])
+                change_queue.add_keys(connection, "unread", keys[:batch_size])
+                change_queue.add_keys(request, "unread", keys[:1])
+                # The deletion fails if it waits for a lock.
+                connection.exec_driver_sql("SET innodb_lock_wait_timeout = 5")
+                try:
+                    change_queue.delete_rows(connection, change_queue.read_keys(connection, "unread"))
+                finally:
+                    connection.exec_driver_sql("SET innodb_lock_wait_timeout = DEFAULT")
+                assert change_queue.count_rows(connection, "unread") == 0
+        transaction.rollback()
+
+
 def test_status_fails_for_a_paused_worker(cloud: Cloud, neutron: NeutronServer) -> None:
     with cloud.pause_worker(tables.STATUS_LEASE):
         result = neutron.run_driver_command("status")

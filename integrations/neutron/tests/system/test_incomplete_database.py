@@ -2,10 +2,11 @@
 
 import dataclasses
 import itertools
+import time
 
 import pytest
 
-from holdfast_neutron import comparison, guard, kinds, tables
+from holdfast_neutron import comparison, guard, kinds, reader, tables
 from holdfast_neutron.client import JSON
 from testbed.cloud import Cloud, Project
 from testbed.processes import wait_until
@@ -86,6 +87,68 @@ def test_emptied_table(cloud: Cloud, project: Project, name: str) -> None:
     request_comparison(cloud)
     wait_for_comparison(cloud)
     assert list_owned_resources(cloud) == resources
+    wait_for_healthy_status(cloud)
+
+
+def test_interrupted_load_of_a_dump_with_the_current_marker(cloud: Cloud, project: Project) -> None:
+    project.create_port(project.create_subnet("10.0.1.0/24"))
+    cloud.wait_until_idle()
+    resources, dump = list_owned_resources(cloud), cloud.database.dump_tables()
+    # A table's creation time has a resolution of 1 s.
+    time.sleep(1.1)
+    first_name = tables.first_marker.name
+    copy_marker = f"REPLACE INTO {first_name} SELECT * FROM {tables.last_marker.name}"
+    cloud.database.load_statements([*dump[first_name][:2], copy_marker, *dump["ipallocations"][:2]])
+    try:
+        assert_repair_is_refused(cloud)
+    finally:
+        cloud.database.load_statements(dump["ipallocations"][2:])
+        assert cloud.neutron.run_driver_command("repair --assume-complete").returncode == 0
+    assert list_owned_resources(cloud) == resources
+    with cloud.deployment.open_snapshot() as connection:
+        guard.check_integrity(connection, kinds.KINDS)
+    wait_for_healthy_status(cloud)
+
+
+def test_emptied_database_with_a_new_resource(cloud: Cloud, project: Project) -> None:
+    project.create_resource("network")
+    cloud.wait_until_idle()
+    with cloud.database.engine.connect() as connection, connection.begin() as transaction:
+        connection.exec_driver_sql("SET foreign_key_checks = 0")
+        for table in (*reader.INTENT_TABLES, reader.attributes):
+            connection.execute(table.delete())
+        connection.exec_driver_sql("SET foreign_key_checks = 1")
+        connection.execute(reader.attributes.insert().values(resource_type=reader.groups.name))
+        with pytest.raises(guard.IncompleteDatabaseError):
+            guard.check_integrity(connection, [kinds.NETWORK])
+        transaction.rollback()
+
+
+def test_rolled_back_database_is_repaired_only_by_the_operator(cloud: Cloud, project: Project) -> None:
+    group = project.create_resource("security_group", name="web")
+    cloud.wait_until_idle()
+    batch_count = cloud.get_variable(tables.BATCH_COUNT)
+    rule = project.create_rule(group, protocol="icmp")
+    cloud.wait_until_idle()
+    try:
+        with cloud.database.engine.begin() as connection:
+            connection.execute(reader.rules.delete().where(reader.rules.c.id == rule["id"]))
+            tables.set_variable(connection, tables.BATCH_COUNT, batch_count)
+            comparison.request_comparison(connection)
+        wait_for_comparison(cloud)
+        # A later write replaces the fence's label, and must not end the refusal.
+        project.create_rule(group, protocol="tcp")
+        cloud.wait_until_idle()
+        request_comparison(cloud)
+        wait_for_comparison(cloud)
+        cloud.wait_until_idle()
+        assert cloud.cluster.find_resource("security_rule", rule["id"])
+        assert "older than Holdfast's intent" in cloud.get_variable(tables.COMPARISON_ERROR)
+    finally:
+        assert cloud.neutron.run_driver_command("repair").returncode == 0
+    assert not cloud.cluster.find_resource("security_rule", rule["id"])
+    request_comparison(cloud)
+    wait_for_comparison(cloud)
     wait_for_healthy_status(cloud)
 
 

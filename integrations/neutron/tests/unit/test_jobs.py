@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 import sqlalchemy as sa
 
-from holdfast_neutron import guard, jobs, lease, tables
+from holdfast_neutron import guard, jobs, lease, reader, tables
 from holdfast_neutron.client import UnavailableError
 from holdfast_neutron.health import Sample, describe_problem
 from holdfast_neutron.jobs import Job, Task, describe_progress
@@ -26,6 +26,7 @@ def test_task_stalls_when_its_failures_last() -> None:
 def engine() -> sa.engine.Engine:
     engine = sa.create_engine("sqlite://")
     tables.create_tables(engine)
+    reader.attributes.create(engine)
     guard.create_markers(engine)
     return engine
 

@@ -1,7 +1,7 @@
 import pytest
 import sqlalchemy as sa
 
-from holdfast_neutron import guard, tables
+from holdfast_neutron import guard, reader, tables
 from holdfast_neutron.deployment import read_deployment
 from holdfast_neutron.lease import DURATION_SECONDS, FAILING, STALLED, Lease, LeaseLostError
 
@@ -22,6 +22,7 @@ def clock():
 def engine():
     engine = sa.create_engine("sqlite://")
     tables.create_tables(engine)
+    reader.attributes.create(engine)
     guard.create_markers(engine)
     return engine
 
