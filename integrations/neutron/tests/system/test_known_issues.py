@@ -135,3 +135,16 @@ def test_floating_ip_in_a_subnet_without_gateway_ip_has_a_default_route(cloud: C
         item for item in cloud.cluster.find_resource("network", network["id"])["subnets"] if item["cidr"] == subnet["cidr"]
     ]
     check_behavior(fields.get("dhcp", {}).get("gateway"), f"Holdfast's subnet {fields} has no gateway")
+
+
+@expect_failure("a floating IP's status ignores the bridge mappings of its port's hypervisor")
+def test_floating_ip_without_a_bridge_mapping_is_not_active(cloud: Cloud, neutron: NeutronServer, project: Project) -> None:
+    provider = {"provider:network_type": "flat", "provider:physical_network": "unmapped", "router:external": True}
+    network, subnet = project.create_resource("network", **provider), project.create_subnet("10.0.1.0/24")
+    project.create_subnet("172.29.5.0/24", network, enable_dhcp=False)
+    router = project.create_resource("router", external_gateway_info={"network_id": network["id"]})
+    project.add_interface(router, subnet_id=subnet["id"])
+    guest = project.boot_guest(subnet, cloud.hypervisors[0])
+    floating_ip = project.create_resource("floatingip", floating_network_id=network["id"], port_id=guest.port["id"])
+    cloud.wait_until_idle()
+    check_behavior(neutron.get_resource("floatingip", floating_ip)["status"] != "ACTIVE", "the floating IP is ACTIVE")

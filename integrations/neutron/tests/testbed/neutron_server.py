@@ -13,7 +13,14 @@ from testbed.fake_nova import NOVA_PORT
 from testbed.hypervisor import METADATA_ADDRESS, PHYSICAL_NETWORK
 from testbed.processes import get_directory, run_command, start_daemon, wait_until
 
-RUN_SERVER = "from neutron.cmd.eventlet.server import main; main()"
+# oslo.log's lock is a pipe, which forked workers share. One that is killed or paused in a log call would block the others,
+# and the parent that replaces it, so each gets its own.
+RUN_SERVER = """
+from neutron.cmd.eventlet.server import main
+import logging, os
+os.register_at_fork(after_in_child=lambda: [handler.createLock() for handler in logging.getLogger().handlers])
+main()
+"""
 PIPELINE = """
 [composite:neutron]
 use = egg:Paste#urlmap
