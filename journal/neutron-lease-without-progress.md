@@ -24,3 +24,7 @@
 ## A server that is cut off before its commit
 
 An independent tester (a model) cut one server off from MariaDB just before a `COMMIT`. The healthy server's workers then wrote one batch per 30 s. MariaDB scans a small table for `DELETE ... WHERE sequence IN (...)`, and so waited for the dead request's queue row. The updates of statuses now force the primary key. That hint did not stop the scan of the `DELETE`, whose list therefore drives a join, at 10 ms for 500 rows. One statement per row would have cost 500 commits per batch. The test is `test_unfinished_transaction_delays_no_deletion_of_queue_rows`.
+
+## A worker that dies in a log call
+
+The test that kills all workers hung once. The lock of oslo.log's handler is a pipe that forked workers share, and one worker was killed while it held it. The parent then waited in its own log call, and replaced no worker. The testbed now gives each worker its own lock. A deployment with that version of oslo.log can still hang in this way, whatever its driver.
