@@ -190,6 +190,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A guest drove the BFD session of its interface mark](guest-drives-interface-mark.md)
 - [A Neutron worker kept its lease without progress](neutron-lease-without-progress.md)
 - [One Neutron resource stopped the writes of all projects](neutron-one-resource-stops-all.md)
+- [Concurrent Neutron requests left a removed group in force](neutron-concurrent-requests.md)
 - [IPv6 lacked guards that IPv4 has](ipv6-guards.md)
 - [Guests reached shared meters before their own](sender-meters.md)
 - [One tenant's announcements could hide the move of another's virtual IP](tenant-meters.md)
