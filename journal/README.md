@@ -180,6 +180,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A replay rejected a large transaction that a speculation had accepted](speculation-read-sets.md)
 - [An upgrade dropped transactions that release 4 had acknowledged](disputed-entries.md)
 - [Member commands reported what they had not done](member-calls-that-misreported.md)
+- [No neighbor could resolve a link-local alias](alias-without-a-mac.md)
 - [Nothing named the limit of open files](unreported-limit-of-open-files.md)
 - [One silent address stopped all metadata](silent-address-of-the-metadata-api.md)
 - [One small request stopped all writes for tens of seconds](uncharged-scans.md)

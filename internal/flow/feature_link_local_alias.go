@@ -23,10 +23,12 @@ var linkLocalAliasFeature = feature{
 			return newIPv6Rule(TableOutput, priorityGuard+4, appendWidePrefix([]Match{matchExact(RegisterSlot, slot)}, FieldDestinationIPv6, alias, 128),
 				SetWideField{FieldDestinationIPv6, guest}, Resubmit{TableOutput})
 		},
-		// The guest is not in the multicast group of the alias, so it gets a unicast to its MAC, which is the value.
-		shapeAliasedSolicitation: func(slot, _ uint64, alias Bits, mac uint64, guest Bits) Rule {
+		// The guest is in the solicited-node group of its own address. It could answer a unicast without its MAC (RFC 4861, 7.2.4).
+		shapeAliasedSolicitation: func(slot, _ uint64, alias Bits, _ uint64, guest Bits) Rule {
+			suffix := guest.Low & 0xff_ffff
+			group := Bits{High: 0xff02 << 48, Low: 0x1_ff00_0000 | suffix}
 			return newIPv6Rule(TableOutput, priorityGuard+5, appendWidePrefix(matchDiscovery(ICMPv6NeighborSolicitation, matchExact(RegisterSlot, slot)), FieldNeighborTarget, alias, 128),
-				SetField{FieldEthDestination, mac}, SetWideField{FieldDestinationIPv6, guest}, SetWideField{FieldNeighborTarget, guest}, Resubmit{TableOutput})
+				SetField{FieldEthDestination, 0x3333_ff00_0000 | suffix}, SetWideField{FieldDestinationIPv6, group}, SetWideField{FieldNeighborTarget, guest}, Resubmit{TableOutput})
 		},
 	},
 	entries: map[entry.Kind]entryDeclaration{
@@ -36,7 +38,7 @@ var linkLocalAliasFeature = feature{
 				slot, guest := uint64(port.Slot), port.InterfaceMAC.ComputeLinkLocal()
 				return flowList{
 					newWideFlow(shapeAliasedSource, slot, 0, guest, 0, port.Alias), newWideFlow(shapeAliasedAdvertisement, slot, 0, guest, 0, port.Alias),
-					newWideFlow(shapeAliasedDestination, slot, 0, port.Alias, 0, guest), newWideFlow(shapeAliasedSolicitation, slot, 0, port.Alias, uint64(port.InterfaceMAC), guest),
+					newWideFlow(shapeAliasedDestination, slot, 0, port.Alias, 0, guest), newWideFlow(shapeAliasedSolicitation, slot, 0, port.Alias, 0, guest),
 				}
 			},
 			func(record entry.Record, names Names) string {

@@ -44,9 +44,13 @@ func testLinkLocalAlias(t *testing.T) {
 	ordinary := addForeignMachine("198.51.100.30", "")
 	waitForReply(ordinary, getLinkLocal(routerMAC).String())
 	alias := entry.ComputeAlias("", []entry.IP{198<<24 | 51<<16 | 100<<8 | 30}).ComputeLinkLocalAlias().String()
+	senderMACs := map[*machine]string{router: routerMAC, own: own.port.Mac}
 	for _, sender := range []*machine{router, own} {
+		// Only the answer to the sender's own solicitation may resolve the alias, so the guest must not solicit the sender.
+		ordinary.MustRun(t, "ip -6 neighbor replace %s lladdr %s dev eth0 nud permanent", getLinkLocal(senderMACs[sender]), senderMACs[sender])
 		sender.MustRun(t, "ip -6 neighbor flush dev eth0")
 		waitForReply(sender, alias)
+		ordinary.MustRun(t, "ip -6 neighbor delete %s dev eth0", getLinkLocal(senderMACs[sender]))
 	}
 
 	impostor := addForeignMachine("198.51.100.31", routerMAC)
