@@ -52,6 +52,8 @@ const (
 	OptionMissesMeteredByPort PipelineOptions = 1 << 38
 	// OptionIPv6PeerOwnersCarried ends a provider port's IPv6 connections with the owner that an IPv6LocalNeighbor names. It requires OptionIPv6 and OptionPublicAddressesOmitted.
 	OptionIPv6PeerOwnersCarried PipelineOptions = 1 << 20
+	// OptionUnnamedSendersChecked keeps no stored owner for a port's packet to a guest's own MAC instead of its alias. It requires OptionPublicAddressesOmitted.
+	OptionUnnamedSendersChecked PipelineOptions = 1 << 21
 )
 
 // Version5Options are those of every view at feature version 5. They must not change.
@@ -68,7 +70,8 @@ const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOver
 
 // Version6Options are those of every view at feature version 6. They must not change once that is released.
 const Version6Options = Version5Options | OptionIPv6PeersChecked | OptionUnparsedDropped | OptionSendersMetered |
-	OptionControlReserved | OptionAnnouncementsMeteredByTenant | OptionMissesMeteredByPort | OptionIPv6PeerOwnersCarried
+	OptionControlReserved | OptionAnnouncementsMeteredByTenant | OptionMissesMeteredByPort | OptionIPv6PeerOwnersCarried |
+	OptionUnnamedSendersChecked
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

@@ -169,6 +169,7 @@ const (
 	shapeIngressTotal
 	shapeTenantMeter
 	shapePortMiss
+	shapeUnnamedSender
 )
 
 // The wide shapes are in feature_ipv6.go. Those from wideShapeLimit on are in unpacked_flags.go.

@@ -173,3 +173,18 @@ func TestPublicAddressIsNoMemberOfAnotherProviderNetwork(t *testing.T) {
 		member.requireConnection(t, s.addForeignMachine(t, hostIndex, ip, "blue-members"), 80)
 	}
 }
+
+func TestNextOwnerInheritsNoConnectionThroughTheGuestsOwnMAC(t *testing.T) {
+	clustertest.RunInParallel(t)
+	s := newProviderSite(t)
+	s.shareNetwork(t)
+	s.applyIntent(t, newGroup("blue", "blue-client", &holdfastv1.SecurityRule{Direction: "egress"})...)
+	server, client := s.addForeignMachine(t, 0, "198.51.100.30", "blue-open"), s.addForeignMachine(t, 1, "198.51.100.31", "blue-client")
+	serverEnd, clientEnd := server.openEndpoint(t, server.ip, 5000), client.openEndpoint(t, client.ip, 5000)
+	clientEnd.requireExchange(t, serverEnd)
+	s.recreatePort(t, server, "blue-open")
+	server.MustRun(t, "ip neighbor replace %s lladdr %s dev eth0 nud permanent", client.ip, client.port.Mac)
+	require.False(t, serverEnd.canReach(t, clientEnd, 2*silenceDuration), "the next owner's reply has passed")
+	clientEnd.requireExchange(t, serverEnd)
+	client.requireConnection(t, server, 80)
+}
