@@ -12,6 +12,8 @@ The marker's change time was rejected: `chown` and a relabeling set it too, and 
 
 **Cost.** Two syncs at each start, and two in the background after a membership change.
 
-**What no fix can show.** A snapshot of the block device. A copy that releases 1 to 3 made, and whose [file times](copy-without-a-marker.md) are those of an original: nothing in it names the files that held it. Releases 4 and 5 write no generation file, so their copy passes if it overwrites its own files and the later ones are deleted. A copy from the same start and membership passes too, but it is an old disk of the present membership, and no fork.
+**What no fix can show.** A snapshot of the block device. A copy that releases 1 to 3 made, and whose [file times](copy-without-a-marker.md) are those of an original: nothing in it names the files that held it. Releases 4 and 5 write no generation file, so their copy passes if it overwrites its own files and the later ones are deleted.
+
+**Copies of the same start** passed at first. A tester (a model) restored three voters from such copies, and they reused acknowledged versions. The file is now also replaced at the end of each minute with a write (`TestCopyOfTheSameStartOverTheExistingFilesIsNoticed`). A copy from within that minute still passes.
 
 **Test.** `TestCopyOverTheExistingFilesOfAFormerSingleVoterDoesNotFork`.

@@ -262,6 +262,25 @@ func TestCopyOverTheExistingFilesOfAFormerSingleVoterDoesNotFork(t *testing.T) {
 	}
 }
 
+func TestCopyOfTheSameStartOverTheExistingFilesIsNoticed(t *testing.T) {
+	if virtualtime.Delegate(t) {
+		return
+	}
+	c := startTestCluster(t, 1, nil)
+	voter := c.members[0]
+	c.propose(voter, 1)
+	time.Sleep(time.Second) // No file changes during the copy.
+	restoreOldDisk := saveForOverwrite(t, voter.config.DataDirectory, true)
+	c.propose(voter, 5)
+	time.Sleep(time.Minute)
+	voter.stop()
+	restoreOldDisk()
+	voter.removeRuntimeDirectory()
+	voter.start()
+	voter.waitForDetail("is a copy")
+	requireRefusals(t, voter)
+}
+
 func TestCopyOfAFormerSingleVoterDoesNotFork(t *testing.T) {
 	if virtualtime.Delegate(t) {
 		return

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,9 +12,12 @@ import (
 )
 
 // A copy that overwrites the existing files keeps the marker's identity. An empty generation file is therefore named after
-// its own identity, and is replaced at each start and after each membership. An earlier copy has to create its generation
-// file again, which gives that another identity. See journal/copy-over-existing-files.md.
+// its own identity, and is replaced at each start, after each membership, and periodically. An earlier copy has to create its
+// generation file again, which gives that another identity. See journal/copy-over-existing-files.md.
 const generationPrefix = "generation-"
+
+// generationInterval is how long a copy may pass for the original after a later write.
+const generationInterval = time.Minute
 
 // formatGenerationPrefix includes the marker's identity. Releases 4 and 5 bind a moved marker anew, and leave the generation file.
 func formatGenerationPrefix(markerIdentity uint64) string {

@@ -261,12 +261,17 @@ func (w *Writer) bypassRing(batch *pebble.Batch, state *schema.DiskState) error 
 }
 
 func (w *Writer) replaceGenerationWhenDue(ctx context.Context) error {
+	position := w.applied.Load()
 	select {
 	case <-w.hasNewMembership:
-		return w.store.marker.replaceGeneration(w.store.options.FileSystem)
+	case <-time.After(generationInterval):
+		if w.applied.Load() == position {
+			return nil
+		}
 	case <-ctx.Done():
 		return nil
 	}
+	return w.store.marker.replaceGeneration(w.store.options.FileSystem)
 }
 
 func (w *Writer) flushWhenDue(ctx context.Context) error {
