@@ -20,8 +20,8 @@ const (
 	minAdvantageDuration, maxAdvantageDuration = 300 * time.Millisecond, 1500 * time.Millisecond
 	// A move repeats a part of a snapshot or a large delta. The agent therefore stays while that will have taken at most
 	// maxTransferDuration, and after maxTransferMoveCount moves, when its own link is the likelier cause.
-	maxTransferDuration, maxTransferMoveCount = 4 * time.Second, 3
-	// minRateSampleDuration spans several of a transfer's turns.
+	maxTransferDuration, maxTransferMoveCount = 4 * time.Second, 4
+	// minRateSampleDuration spans several of a transfer's turns. After a move for a slow one, it replaces the lag limit.
 	minRateSampleDuration = 250 * time.Millisecond
 	// otherLagsTimeout is how long Status.other_lags replaces the answers of those controllers.
 	otherLagsTimeout = congestedProbeInterval + reviewInterval
@@ -54,7 +54,7 @@ func (s *selector) newSwitchLag() switchLag {
 func (s *selector) recordTransferRead(viewSize int) {
 	switch m := &s.master; {
 	case m.isSwept() && m.transferProgress == 0:
-		m.transferStart, m.firstByteTime, m.receivedSize, s.transferMoveCount = 0, 0, 0, 0
+		m.transferStart, m.firstByteTime, m.receivedSize, s.transferMoveCount, s.slowTransferStart = 0, 0, 0, 0, 0
 	case m.transferStart == 0:
 		m.transferStart = s.now
 	case m.firstByteTime != 0:
@@ -96,7 +96,8 @@ func (s *selector) measureLag() (time.Duration, *leaveReason) {
 	case reported+pathDelay >= max(limit, pathTimeout):
 		return reported + pathDelay, errLate
 	case s.isTransferTooSlow(limit):
-		return s.now - m.transferStart, errStalled
+		s.slowTransferStart = cmp.Or(s.slowTransferStart, s.now)
+		return max(s.now-m.transferStart, limit), errStalled
 	}
 	return 0, nil
 }
@@ -105,13 +106,13 @@ func (s *selector) measureLag() (time.Duration, *leaveReason) {
 // after maxTransferDuration. One that is still queued has no rate, and gets twice the limit. An earlier release states no size.
 func (s *selector) isTransferTooSlow(limit time.Duration) bool {
 	m := &s.master
-	if m.transferStart == 0 || m.status.RemainingTransferSize == 0 || s.transferMoveCount >= maxTransferMoveCount || !s.isDue(m.transferStart+limit) {
+	if m.transferStart == 0 || m.status.RemainingTransferSize == 0 || s.transferMoveCount >= maxTransferMoveCount {
 		return false
 	}
 	if m.receivedSize == 0 {
 		return s.isDue(m.transferStart + 2*limit)
 	}
-	if !s.isDue(m.firstByteTime + minRateSampleDuration) {
+	if !s.isDue(m.firstByteTime+minRateSampleDuration) || s.transferMoveCount == 0 && !s.isDue(m.transferStart+limit) {
 		return false
 	}
 	remainingSeconds := (s.now - m.firstByteTime).Seconds() * float64(m.status.RemainingTransferSize) / float64(m.receivedSize)
@@ -183,12 +184,12 @@ func (s *selector) hasLongQueue(c *contact) bool {
 
 // isWorthAsking reports whether an agent that is behind dials c. It need not if a standby has passed on c's own report of a lag, so
 // an overload of all masters costs them no handshakes. Those reports omit the transfers. An agent that awaits one therefore asks one
-// controller after another, until one has a long queue too: a whole fleet may be starting. Those that find a short one shorten the queue.
+// controller after another, each once, until one has a long queue too: a whole fleet may be starting. Those that find a short one shorten the queue.
 func (s *selector) isWorthAsking(c *candidate) bool {
 	isPendingOrQueued := func(open *contact) bool {
 		return open.confirmedTime == 0 && !s.isDue(open.lastAttempt+maxBackoff) || s.hasLongQueue(open)
 	}
-	if s.master.lagReason == errStalled && (len(s.contacts) == maxContactCount || slices.ContainsFunc(s.contacts, isPendingOrQueued)) {
+	if s.master.lagReason == errStalled && (c.lastAttempt >= s.slowTransferStart || slices.ContainsFunc(s.contacts, isPendingOrQueued)) {
 		return false
 	}
 	return !slices.ContainsFunc(s.contacts, func(reporter *contact) bool {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora-cloud/holdfast/internal/protocol"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 )
 
 // reportOtherLags makes a standby that lags pass on the reports of the controllers with a weight.
@@ -103,14 +104,24 @@ func TestTransferIsLeftOnlyIfItWouldMissTheBound(t *testing.T) {
 		}{
 			{1, 1, 3 * time.Second, 3100 * time.Millisecond},
 			{1, 2, 8 * time.Second, 1500 * time.Millisecond},
-			{3, 4, 8 * time.Second, 4500 * time.Millisecond},
-			{5, 1 + maxTransferMoveCount, 8 * time.Second, 12500 * time.Millisecond},
+			{3, 4, 8 * time.Second, 2500 * time.Millisecond},
+			{4, 5, 8 * time.Second, 3 * time.Second},
+			{5, 1 + maxTransferMoveCount, 8 * time.Second, 11000 * time.Millisecond},
 		} {
 			m := newModel(t, seed, 5)
 			m.startSlowTransfers(test.slowCount, test.duration)
 			m.waitUntil(test.timeout, m.isServed)
 			require.Len(t, m.hellos, test.helloCount, "%+v", test)
 		}
+	})
+}
+
+// A probe is too small to show the rate of a path, so the agent tries them one after another.
+func TestOnlyFastPathAmongManyIsFoundInTime(t *testing.T) {
+	knownbug.ExpectFailure(t, "timeout after 5s", func(t *testing.T) {
+		m := newModel(t, 1, 6)
+		m.startSlowTransfers(5, 8*time.Second)
+		m.waitUntil(5*time.Second, m.isServed)
 	})
 }
 
@@ -158,4 +169,21 @@ func TestWaitForTheSnapshotOfALaggingSuccessorCountsAsLag(t *testing.T) {
 		}
 	}
 	m.waitUntil(4500*time.Millisecond, func() bool { return m.selector.master.isSwept() })
+}
+
+// The first three controllers stay 1.5 s behind, also without agents.
+func TestSeveralSlowControllersCostFewHandshakes(t *testing.T) {
+	runWithSeeds(t, 5, func(t *testing.T, seed uint64) {
+		m := newSteadyModel(t, seed, 10)
+		m.completeStatus = func(c *modelConnection) {
+			if m.selector.getPreference(c.contact) < 3 {
+				c.status.IsSaturated, c.status.StalenessMs, c.status.BacklogMs, c.status.CurrentMs = true, 1500, 1500, 0
+			}
+		}
+		m.runFor(time.Minute)
+		require.Equal(t, []error{errStale}, m.reasons)
+		m.dials = nil
+		m.runFor(time.Minute)
+		require.LessOrEqual(t, len(m.dials), 8)
+	})
 }

@@ -114,7 +114,11 @@ func (s *selector) canDial(c *candidate) bool {
 
 func (s *selector) dial(target *candidate) {
 	if len(s.contacts) == maxContactCount {
-		s.close(s.findEvictable(), errEvicted, 0)
+		evicted := s.findEvictable()
+		if evicted.status.IsSaturated {
+			evicted.stallCount++ // Two slow controllers would otherwise replace each other after each hold-down.
+		}
+		s.close(evicted, errEvicted, 0)
 	}
 	if s.isLastDialWeighted = target.Weight > 0; !s.isLastDialWeighted {
 		s.chargeUnweightedDial(target)

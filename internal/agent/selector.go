@@ -43,7 +43,7 @@ type candidate struct {
 	retryTime   instant
 	// lastDial is the start of the last dial while the controller had no weight.
 	lastDial instant
-	// stallCount counts the sessions whose frames stopped arriving, since one that outlasted the hold-down.
+	// stallCount counts the sessions whose frames stopped arriving and the evictions of a saturated controller, since one that outlasted the hold-down.
 	stallCount int
 	// clusterHash is the last protocol.HashClusterID that it has stated since its last handshake, or 0.
 	clusterHash uint64
@@ -110,7 +110,8 @@ type selector struct {
 	// slowTransferCount grows with each transfer that was too slow, and falls with each
 	// sweep. helloCount counts the sessions since the last sweep.
 	slowTransferCount, helloCount int
-	// transferMoveCount counts the moves since the last snapshot or large delta that was completed.
+	// Since the last snapshot or large delta that was completed, the agent has found one too slow at slowTransferStart, and moved transferMoveCount times.
+	slowTransferStart  instant
 	transferMoveCount  int
 	isLastDialWeighted bool
 	// pinnedClusterHash is the protocol.HashClusterID of the switch's incarnation.

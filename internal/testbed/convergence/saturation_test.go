@@ -95,7 +95,8 @@ func (w *world) getDeliveryDelay() time.Duration {
 func (w *world) assertRecovery(saturated, drained observation) {
 	assert.Less(w.t, max(saturated.maxDelay, drained.maxDelay), deliveryBound)
 	assert.Less(w.t, drained.lastDelay, 200*time.Millisecond)
-	w.observe(4 * time.Second)
+	returning := w.observe(4 * time.Second)
+	assert.LessOrEqual(w.t, saturated.moveCount+drained.moveCount+returning.moveCount, 2*len(w.hypervisors), "each agent may leave and return")
 	steady := w.observe(time.Second)
 	assert.Zero(w.t, steady.moveCount+steady.maxVoterAgentCount, "moves and agents of a voter after the recovery")
 	electionCount, _ := w.elections.getLatest()
@@ -113,7 +114,7 @@ func TestSaturationOfAllMastersEndsByItself(t *testing.T) {
 	})
 }
 
-func TestMasterThatFailsWhileAllAreSaturatedIsReplacedByAnotherMaster(t *testing.T) {
+func TestMasterThatFailsWhileAllAreSaturatedIsReplacedInTime(t *testing.T) {
 	simulateWithCPUCosts(t, func(w *world, masters []*controllerNode) {
 		setSlowdown(4, w.controllers...)
 		w.observe(3 * time.Second)
