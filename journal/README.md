@@ -150,6 +150,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [A coalescing watch failed beside four listings](coalescing-watch-beside-listings.md)
 - [A controller reset the responses of stored writes after its own stall](reset-outcome-after-a-stall.md)
 - [A copy over the existing files forked the cluster](copy-over-existing-files.md)
+- [A delta above one frame lost its end](truncated-delta.md)
 - [A dropped last write went unnoticed](dropped-last-write.md)
 - [A gateway did not announce a new IPv6 address](new-ipv6-address-of-a-gateway.md)
 - [A gateway missed the move of a virtual IP](virtual-ip-moves-at-a-gateway.md)
