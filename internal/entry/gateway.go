@@ -8,16 +8,18 @@ type Gateway struct {
 	IP      IP
 	// The MTUs are 0 if no packet of that direction can be too long.
 	OutboundMTU, InboundMTU uint16
+	// ChecksReplies is set, from feature version 6, with source NAT: its packets open no connection at a port.
+	ChecksReplies bool
 }
 
 // Encode returns the entry.
 func (g Gateway) Encode() Entry {
-	return newEscapedEntry(KindGateway, uint64(g.Network), uint64(g.OutboundMTU)<<48|uint64(g.InboundMTU)<<32|uint64(g.IP))
+	return newEscapedEntry(KindGateway, encodeBool(g.ChecksReplies)<<24|uint64(g.Network), uint64(g.OutboundMTU)<<48|uint64(g.InboundMTU)<<32|uint64(g.IP))
 }
 
 // Gateway decodes an entry of KindGateway.
 func (e Entry) Gateway() Gateway {
-	return Gateway{uint32(e.Key) & MaxNetwork, IP(e.Value), uint16(e.Value >> 48), uint16(e.Value >> 32)}
+	return Gateway{uint32(e.Key) & MaxNetwork, IP(e.Value), uint16(e.Value >> 48), uint16(e.Value >> 32), e.Key>>24&1 == 1}
 }
 
 // GatewayCandidate, in PartitionRouter, is the element at Index of the hypervisors that may hold the gateway.

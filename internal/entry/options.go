@@ -54,6 +54,8 @@ const (
 	OptionIPv6PeerOwnersCarried PipelineOptions = 1 << 20
 	// OptionUnnamedSendersChecked keeps no stored owner for a port's packet to a guest's own MAC instead of its alias. It requires OptionPublicAddressesOmitted.
 	OptionUnnamedSendersChecked PipelineOptions = 1 << 21
+	// OptionTranslatedRepliesChecked adds the exemptions from the check of a Gateway with ChecksReplies. It requires OptionGateways.
+	OptionTranslatedRepliesChecked PipelineOptions = 1 << 22
 )
 
 // Version5Options are those of every view at feature version 5. They must not change.
@@ -71,7 +73,7 @@ const Version5Options = OptionPackedFlags | OptionUnroutableDropped | OptionOver
 // Version6Options are those of every view at feature version 6. They must not change once that is released.
 const Version6Options = Version5Options | OptionIPv6PeersChecked | OptionUnparsedDropped | OptionSendersMetered |
 	OptionControlReserved | OptionAnnouncementsMeteredByTenant | OptionMissesMeteredByPort | OptionIPv6PeerOwnersCarried |
-	OptionUnnamedSendersChecked
+	OptionUnnamedSendersChecked | OptionTranslatedRepliesChecked
 
 // Encode returns the entry.
 func (o PipelineOptions) Encode() Entry { return newEscapedEntry(KindPipelineOptions, 0, uint64(o)) }

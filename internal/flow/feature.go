@@ -66,7 +66,7 @@ var features = []*feature{
 	&gatewaySourceFeature, &detachedCIDRFeature, &ipv6MetadataFeature,
 	&linkLocalAliasFeature,
 	&ipv6PeerFeature, &unparsedFeature, &senderMeterFeature, &controlReserveFeature, &tenantMeterFeature, &portMissFeature,
-	&ipv6PeerOwnerFeature, &unnamedSenderFeature,
+	&ipv6PeerOwnerFeature, &unnamedSenderFeature, &translatedReplyFeature,
 }
 
 // The templates are indexed by shape, and entryDeclarations by entry.Kind.

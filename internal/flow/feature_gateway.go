@@ -141,6 +141,9 @@ var gatewayFeature = feature{
 func compileGateway(record entry.Record) (list flowList) {
 	router, gateway := uint64(record.Partition.Number()), record.Gateway()
 	flows := append(list[:0], newFlow(shapeGatewayDefault, router, 0, 0), newFlow(shapeGatewayExit, router, 0, packWords(gateway.Network, uint32(gateway.IP))))
+	if gateway.ChecksReplies {
+		flows = append(flows, newFlow(shapeTranslatedOpener, router, 0, 0), newFlow(shapeTranslatedOpener, router, markOwnerless, 0))
+	}
 	if gateway.OutboundMTU != 0 {
 		flows = append(flows, newFlow(shapeGatewayOutboundMTU, router, 0, uint64(gateway.OutboundMTU)))
 	}

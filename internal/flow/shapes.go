@@ -170,6 +170,8 @@ const (
 	shapeTenantMeter
 	shapePortMiss
 	shapeUnnamedSender
+	shapeTranslatedOpener
+	shapeFloatingOpener
 )
 
 // The wide shapes are in feature_ipv6.go. Those from wideShapeLimit on are in unpacked_flags.go.

@@ -9,7 +9,10 @@ import (
 func (c *derivation) addGateway(router *intent.Router) {
 	gateway, partition := router.Gateway, entry.NewPartitionID(entry.PartitionRouter, router.Number)
 	if !gateway.IsIPv6Only {
-		c.addEntry(partition, entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())
+		c.addEntry(partition, entry.Gateway{
+			Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU,
+			ChecksReplies: c.featureVersion >= intent.FeatureVersion6 && !gateway.RoutesIPv4(),
+		}.Encode())
 	}
 	if !gateway.GetIPv6().IsZero() {
 		c.addIPv6Gateway(partition, router)

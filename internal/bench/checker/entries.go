@@ -168,7 +168,7 @@ func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersi
 		return
 	}
 	if router.Gateway != nil {
-		emitGatewayEntries(router, id, emit)
+		emitGatewayEntries(router, id, featureVersion, emit)
 	}
 	if id.Kind() == entry.PartitionLocalPorts {
 		return
@@ -204,7 +204,7 @@ func emitRouterEntries(router *intent.Router, id entry.PartitionID, featureVersi
 }
 
 // emitGatewayEntries omits the entries that have no flows.
-func emitGatewayEntries(router *intent.Router, id entry.PartitionID, emit func(entry.Entry)) {
+func emitGatewayEntries(router *intent.Router, id entry.PartitionID, featureVersion uint32, emit func(entry.Entry)) {
 	gateway := router.Gateway
 	if id.Kind() == entry.PartitionLocalPorts {
 		emit(entry.LocalGateway{
@@ -215,7 +215,10 @@ func emitGatewayEntries(router *intent.Router, id entry.PartitionID, emit func(e
 		return
 	}
 	if !gateway.IsIPv6Only {
-		emit(entry.Gateway{Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU}.Encode())
+		emit(entry.Gateway{
+			Network: gateway.Network, IP: gateway.IP, OutboundMTU: gateway.OutboundMTU, InboundMTU: gateway.InboundMTU,
+			ChecksReplies: featureVersion >= intent.FeatureVersion6 && !gateway.IsSNATDisabled,
+		}.Encode())
 	}
 	if !gateway.IsSuspended {
 		emit(entry.GatewayCandidate{TunnelIP: gateway.Candidates[0].TunnelIP}.Encode())

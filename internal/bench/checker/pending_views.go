@@ -291,7 +291,7 @@ func compileContext(port localPort) (flows []flow.Flow) {
 			flows = compiler.AppendFlows(flows, entry.Record{Partition: id, Entry: emitted})
 		}
 	}
-	emitGatewayEntries(port.router, id, emit)
+	emitGatewayEntries(port.router, id, intent.SupportedFeatureVersion, emit)
 	if !port.router.Gateway.GetIPv6().IsZero() {
 		emitIPv6Gateway(port.router, id, emit)
 	}

@@ -44,19 +44,35 @@ func TestConnectionThatAPublicAddressHasOpenedEndsWithItsOwner(t *testing.T) {
 }
 
 func TestTranslationEndsWithItsOwnerWhileTheAgentOfItsGatewayIsDown(t *testing.T) {
-	knownbug.ExpectFailure(t, "the next owner has got a reply", func(t *testing.T) {
-		clustertest.RunInParallel(t)
-		s := newGatewaySite(t, 2)
-		guest := s.addMachine(t, 1, "red-1", "10.0.1.10", "red-open")
-		guest.waitForPing(t, s.remote)
-		server := s.outside.openEndpoint(t, remoteAddress, 5000)
-		guestEnd := s.openTranslatedEndpoint(t, guest, server)
-		s.Agents[0].Kill()
-		for _, operation := range []*holdfastv1.Operation{intenttest.Delete(intent.KindPort, guest.port.Id), intenttest.Put(guest.port)} {
-			version, err := s.Commit(s.ctx, operation)
-			require.NoError(t, err)
-			require.NoError(t, s.Agents[1].WaitForVersion(s.ctx, version))
-		}
-		require.False(t, server.canReach(t, guestEnd, deliveryTimeout), "the next owner has got a reply")
-	})
+	testTranslationEndsWithoutTheGatewaysAgent(t, false)
+}
+
+func TestLateTranslationReachesNoPortWithoutPortSecurity(t *testing.T) {
+	knownbug.ExpectFailure(t, "the next owner has got a reply", func(t *testing.T) { testTranslationEndsWithoutTheGatewaysAgent(t, true) })
+}
+
+// The gateway keeps the former owner's entry, as it does if a late packet creates that again.
+func testTranslationEndsWithoutTheGatewaysAgent(t *testing.T, isUnfiltered bool) {
+	clustertest.RunInParallel(t)
+	s := newGatewaySite(t, 2)
+	guest := s.addMachine(t, 1, "red-1", "10.0.1.10", "red-open")
+	guest.waitForPing(t, s.remote)
+	server := s.outside.openEndpoint(t, remoteAddress, 5000)
+	guestEnd := s.openTranslatedEndpoint(t, guest, server)
+	s.Agents[0].Kill()
+	if isUnfiltered {
+		guest.port.PortSecurityDisabled, guest.port.SecurityGroups = true, nil
+	}
+	for _, operation := range []*holdfastv1.Operation{intenttest.Delete(intent.KindPort, guest.port.Id), intenttest.Put(guest.port)} {
+		version, err := s.Commit(s.ctx, operation)
+		require.NoError(t, err)
+		require.NoError(t, s.Agents[1].WaitForVersion(s.ctx, version))
+	}
+	s.purgeCachedFlows(t)
+	timeout := 4 * silenceDuration
+	if isUnfiltered {
+		timeout = deliveryTimeout
+	}
+	require.False(t, server.canReach(t, guestEnd, timeout), "the next owner has got a reply")
+	guest.waitForPing(t, s.remote)
 }
