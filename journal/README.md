@@ -113,6 +113,7 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Source NAT delivered one tenant's datagrams to another](translation-owners.md)
 - [A route change stalled its gateway's hypervisor for 30 s](translation-deletion-cost.md)
 - [A port inherited the translations of a wide pair](wide-pair-translations.md)
+- [A deleted port's late packet created its translation again](late-translations.md)
 - [A next owner inherited a connection through the guest's own MAC](owner-check-by-guest-mac.md)
 - [The next port with a public address inherited connections](ipv6-public-owners.md)
 - [Who owns a routed prefix](routed-cidrs.md)

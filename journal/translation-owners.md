@@ -28,6 +28,6 @@ A handover labels the connections with their owners, because its sender can lag.
 
 **Cost.** No flow and no entry. On a candidate, a write that changes an owner lists the conntrack table. Above 10,000 entries a deleted port's are deleted in the background, and only a reuse before that waits. A gateway's hypervisor keeps its routes and owners in memory, and reads three tables once after a start. On the kernel datapath, a gateway now loses its connections when `ovs-vswitchd` loses its flows, unless it has never had another candidate and the agent keeps running. A static route's connections end when its next hop changes.
 
-**What remains.** A failover still loses the translations, so the next holder can give a port number to another guest while the outside sends to it. Two switches that both forward cannot know each other's port numbers. A gateway's switch that lacks the change still delivers to the former MAC on the former hypervisor, which `TestTranslationEndsWithItsOwnerWhileTheAgentOfItsGatewayIsDown` shows. The receiving switch could require its port's own entry, but needs a new view entry to know that the gateway translates, and would stall the downloads of a port that has moved without its connections. No code was tried.
+**What remains.** A failover still loses the translations, so the next holder can give a port number to another guest while the outside sends to it. Two switches that both forward cannot know each other's port numbers. A late packet or a lagging gateway needs [a check at the receiver](late-translations.md).
 
 **Tests.** `TestNoTranslationOutlivesItsTermOrOwnerUnderRandomFaults`, `TestGatewayReturnsWithoutItsFormerTranslations`, `TestHandoverOmitsTheConnectionsOfAFormerOwner`, `TestLedgerEndsTheTranslationsOfEachAddressThatChangesItsOwner`, `TestDeferredDeletionOfTranslationsSurvivesAnAgentCrash`, and on both datapaths `TestTranslationsEndWithTheirOwners`.
