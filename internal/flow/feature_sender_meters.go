@@ -12,7 +12,8 @@ const registerSenderMetered = fieldSenderMetered
 var matchGatewayHostMAC = matchMasked(FieldEthDestination, uint64(GetGatewayHostMAC(0)), macPrefixMask)
 
 // meterDiscovery ends in a recirculation for the reason that newARPMeter states: the kernel datapath cannot change a neighbor message either.
-var meterDiscovery = slices.Concat(newRequest(requestDiscoveryInput), newRequest(requestPhysical), []Action{PushMPLS{}, PopMPLS{EthTypeIPv6}})
+// The lower limit is first, so that the messages that it drops take no token from the port's ARP.
+var meterDiscovery = slices.Concat(newRequest(requestPhysical), newRequest(requestDiscoveryInput), []Action{PushMPLS{}, PopMPLS{EthTypeIPv6}})
 
 // senderMeterFeature is arpLimitFeature for the other packets that reach the agents of a physical network. It also
 // separates the meters of a gateway, whose other packets only the holder can recognize. See journal/sender-meters.md.
@@ -37,13 +38,18 @@ var senderMeterFeature = feature{
 	},
 	successors: map[shape][]shape{
 		shapeIPv6Input:     {shapeIPv6Input, shapeDiscoveryMeter},
-		shapePortBroadcast: {shapePortBroadcast, shapePhysicalMeter},
+		shapePortBroadcast: {shapePortBroadcast, shapePhysicalMeter, shapeMeteredDiscovery},
 		shapeGatewayZone:   {shapeGatewayZone, shapeGatewayARPMeter, shapeGatewayResolveMeter, shapeGatewayIPv6ResolveMeter},
 	},
 	scopeOnly: []shape{shapeGatewayARPMeter, shapeGatewayResolveMeter, shapeGatewayIPv6ResolveMeter},
 	templates: map[shape]template{
-		shapeDiscoveryMeter:          newMeterTemplate(requestDiscoveryInput, meterBaseARP),
-		shapePhysicalMeter:           newMeterTemplate(requestPhysical, meterBaseBroadcast),
+		shapeDiscoveryMeter: newMeterTemplate(requestDiscoveryInput, meterBaseARP),
+		// Another tenant can make a guest send solicitations and errors, so they must not use meterBaseBroadcast, which limits its ARP.
+		shapePhysicalMeter: newMeterTemplate(requestPhysical, meterBaseAgent),
+		// The message has passed that meter. Above its rate, a second pass would find no token for any message.
+		shapeMeteredDiscovery: func(slot, _, _ uint64) Rule {
+			return Rule{TableAgent, priorityNormal + 1, []Match{matchIPv6, matchExact(RegisterSlot, slot), matchExact(registerSenderMetered, 1)}, []Action{Output{PortAgent}}}
+		},
 		shapeGatewayARPMeter:         newMeterTemplate(RequestGatewayARP, meterBaseARP, Output{PortAgent}),
 		shapeGatewayResolveMeter:     newMeterTemplate(RequestResolve, meterBaseBroadcast, Output{PortAgent}),
 		shapeGatewayIPv6ResolveMeter: newMeterTemplate(RequestIPv6Resolve, meterBaseBroadcast, Output{PortAgent}),

@@ -158,6 +158,7 @@ const (
 	shapeIPv6Ownerless
 	shapeDiscoveryMeter
 	shapePhysicalMeter
+	shapeMeteredDiscovery
 	shapeGatewayARPMeter
 	shapeGatewayResolveMeter
 	shapeGatewayIPv6ResolveMeter
