@@ -11,9 +11,11 @@
 
 **Fix,** at feature version 6.
 
-- Those packets pass the port's meters for ARP in table 10.
+- In table 10, those packets of a provider port pass its meter for the agent. Any port's neighbor messages then pass its meter of 1,000 for ARP.
 - An agent gets a unicast advertisement only if it is addressed to an agent. The others need no meter. With one, another tenant's solicitations could make a guest spend its own limit on the answers.
 - A gateway has three meters: for its own address, for unresolved next hops, and for the rest. Other tenants' ports resolve gateways through a fourth, which the hypervisor has once.
+
+The first version of the fix used the meter for ARP to a physical network. A tester (a model) broke it: another tenant's 48 solicitations a second, from 200 silent addresses, made a guest send three of its own for each, and 3 or 4 of 20 ARP requests for the router succeeded. With the meter for the agent all 20 do. A message passes that meter only once, because above its rate a second pass would admit none.
 
 At every feature version, a candidate's agent now resolves the default next hops in advance, so a stream cannot delay them after a failover. The rest needs flows.
 
@@ -26,6 +28,11 @@ At every feature version, a candidate's agent now resolves the default next hops
 | A meter for the sender's unanswered packets | It would limit one-way UDP and the rate of connections. |
 | The sender adds a metered copy, and only copies may reach the agent | Every packet through a gateway pays for a clone and a meter. |
 
-**Tests.** The check, `TestPacketsForAGatewaysAgentPassTheirPortsMeterFirst`, which is expected to fail, `TestFramesShowTheMetersThatFeatureVersion5Lacks`, `TestCandidateResolvesTheDefaultNextHopsWithoutAPacket`, and on both datapaths `TestStreamToAnUnusedAddressUsesNoOtherMeterOfItsGateway` and `TestNeighborMessagesOfOnePortCannotExhaustTheSharedMeters`.
+That tester found two more cases, which are also in feature version 5. No fix was tried in code.
 
-**Cost.** 12 static flows, one for each local port with IPv6, one for each in a provider network, and three for each local gateway. No data packet gains a lookup or a pass. A solicitation gains a pass, and a provider port sends at most 50 a second. A gateway has three meters instead of one, so a hypervisor reaches that defect with about 310 gateways instead of 940.
+- The induced solicitations still displace the guest's others: 6 of 20 for the router succeeded. Dropping solicitations without a source option would violate RFC 4861, and a guest also probes the addresses that have one.
+- Another tenant's advertisements need no rule, and use up the receiver's `ingress_kbps`. An exemption would let any payload escape the limit in such messages, and a meter of the sender in packets would still admit 11 Mbit/s.
+
+**Tests.** `TestInducedSolicitationsCannotExhaustTheMeterOfOtherSolicitations` and `TestAdvertisementsOfAnotherTenantCannotExhaustAnIngressLimit` are expected to fail. The fix has the check, `TestInducedPacketsCannotExhaustTheMetersOfARP`, `TestPacketsForAGatewaysAgentPassTheirPortsMeterFirst`, which is expected to fail, `TestFramesShowTheMetersThatFeatureVersion5Lacks`, `TestCandidateResolvesTheDefaultNextHopsWithoutAPacket`, and on both datapaths `TestStreamToAnUnusedAddressUsesNoOtherMeterOfItsGateway` and `TestNeighborMessagesOfOnePortCannotExhaustTheSharedMeters`.
+
+**Cost.** 12 static flows, one for each local port with IPv6, two for each in a provider network, and three for each local gateway. No data packet gains a lookup or a pass. A solicitation gains a pass, and a provider port sends at most 50 a second, together with its DHCP. A gateway has three meters instead of one, so a hypervisor reaches that defect with about 310 gateways instead of 940.
