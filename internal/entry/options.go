@@ -42,7 +42,7 @@ const (
 	OptionIPv6PeersChecked PipelineOptions = 1 << 33
 	// OptionUnparsedDropped drops the ARP and neighbor messages that Open vSwitch cannot parse. It requires OptionIPv6.
 	OptionUnparsedDropped PipelineOptions = 1 << 34
-	// OptionSendersMetered meters a port's neighbor messages and RARP as its ARP, and gives a gateway three meters. It requires OptionIPv6 and OptionGateways.
+	// OptionSendersMetered meters a port's neighbor messages and RARP, and gives a gateway three meters. It requires OptionIPv6 and OptionGateways.
 	OptionSendersMetered PipelineOptions = 1 << 35
 	// OptionControlReserved lets neighbor discovery, DHCP and VRRP pass a bandwidth limit that other packets have exhausted.
 	OptionControlReserved PipelineOptions = 1 << 36
