@@ -409,5 +409,6 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [Verify and adopt could not finish at 4,000 hypervisors](fleet-query-timeout.md)
 - [`verify` and `flows` held up changes and failovers](reads-that-blocked-writes.md)
 - [Waits, verifications and adoptions crossed incarnations](peer-calls-across-incarnations.md)
+- [What the fixes after release 5 cost the main job](cost-of-the-fixes.md)
 - [Wrong verdicts of `trace`](trace-verdicts.md)
 - [Young connections did not survive a migration](young-connections-in-a-migration.md)

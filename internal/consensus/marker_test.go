@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore"
 	"github.com/nalora-cloud/holdfast/internal/consensus/logstore/logstoretest"
+	"github.com/nalora-cloud/holdfast/internal/testbed/knownbug"
 	"github.com/nalora-cloud/holdfast/internal/testbed/virtualtime"
 )
 
@@ -266,19 +267,36 @@ func TestCopyOfTheSameStartOverTheExistingFilesIsNoticed(t *testing.T) {
 	if virtualtime.Delegate(t) {
 		return
 	}
+	voter := restoreCopyOfTheSameStart(t, time.Minute)
+	voter.waitForDetail("is a copy")
+	requireRefusals(t, voter)
+}
+
+func TestRecentCopyOverTheExistingFilesIsNoticed(t *testing.T) {
+	knownbug.ExpectFailure(t, "the copy has resumed", func(t *testing.T) {
+		voter := restoreCopyOfTheSameStart(t, 0)
+		waitUntil(t, "a verdict on the disk", func() bool {
+			status := voter.GetStatus()
+			return status.Leader != "" || strings.Contains(status.Detail, "is a copy")
+		})
+		require.Empty(t, voter.GetStatus().Leader, "the copy has resumed")
+	})
+}
+
+// restoreCopyOfTheSameStart reboots a single voter from a copy that lacks its last writes, which it has outlived by delay.
+func restoreCopyOfTheSameStart(t *testing.T, delay time.Duration) *testMember {
 	c := startTestCluster(t, 1, nil)
 	voter := c.members[0]
 	c.propose(voter, 1)
 	time.Sleep(time.Second) // No file changes during the copy.
 	restoreOldDisk := saveForOverwrite(t, voter.config.DataDirectory, true)
 	c.propose(voter, 5)
-	time.Sleep(time.Minute)
+	time.Sleep(delay)
 	voter.stop()
 	restoreOldDisk()
 	voter.removeRuntimeDirectory()
 	voter.start()
-	voter.waitForDetail("is a copy")
-	requireRefusals(t, voter)
+	return voter
 }
 
 func TestCopyOfAFormerSingleVoterDoesNotFork(t *testing.T) {
