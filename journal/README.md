@@ -170,7 +170,6 @@ Why each design was chosen, what was measured, and how each bug was found and fi
 - [`force-quorum` advised a `--lost` that it then refused](lost-member-beyond-the-log.md)
 - [`force-quorum` split a cluster whose leader it could not reach](forced-quorum-beside-followers.md)
 - [`import` failed with many changes and a few joint ones](joint-changes-in-every-batch.md)
-- [A maintenance call took its fence after a pause](fence-read-across-a-pause.md)
 - [A change was charged for what other tenants had](costs-of-other-tenants.md)
 - [A read missed an acknowledged write while a voter rejoined](stale-read-across-a-rejoin.md)
 - [An answer that crossed a claim displaced the new holder](crossed-claims.md)

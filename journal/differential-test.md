@@ -31,6 +31,7 @@ The first version also scanned the main thread on the kernel datapath, and kept 
 | The userspace datapath's reassembly queue, 1,000 fragments for all tenants, filled with incomplete datagrams after 15 to 23 steps in about a third of the seeds. All fragments on that hypervisor were then lost. | Documented; the oracle counts the queue |
 | On the kernel datapath, 3 of the first 14 seeds lost a TCP ACK to an address's new owner. A SYN to the former owner had left a half-open entry, and conntrack rejects the ACK before the owners are compared. | The oracle was too strict: no handshake had completed. It now leaves that ACK open. |
 | One UDP packet was missing in a guest with one CPU, while `ovs-vswitchd` logged stalls of 2 to 3 s. | Cause unknown. The 5 s wait for late frames began before the switches were idle, so a stall could use it up; it is now a count of attempts. |
+| Once, on the kernel datapath, a TCP packet that its sender's rules deny arrived during a change that lets the receiver open that connection. | Inferred, not reproduced: the agent [held it](paced-writes.md) until its write, and the next pass opened the connection, so the replay passed as a reply. The checker now accepts exactly that order, and lists a failed packet's later history too. A second reader (a model) checked it. |
 
 ## Gateways
 

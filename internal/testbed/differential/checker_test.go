@@ -43,9 +43,10 @@ type checker struct {
 
 type sentProbe struct {
 	probe
-	phase   string
-	outcome string
-	worlds  []world
+	phase      string
+	outcome    string
+	worlds     []world
+	isReplayed bool
 }
 
 // checkProbes sends probes, whose order must not matter, and fails the test at the first window with a violation.
@@ -74,7 +75,7 @@ func (c *checker) checkWindow(probes []probe) {
 		c.lastID = max(c.lastID+1, 1)
 		probes[index].id = c.lastID
 		expected := c.predict(probes[index].vif, probes[index].packet)
-		c.sent[c.lastID] = sentProbe{probes[index], c.phase, c.countPrediction(probes[index].packet, expected), c.worlds}
+		c.sent[c.lastID] = sentProbe{probes[index], c.phase, c.countPrediction(probes[index].packet, expected), c.worlds, false}
 		for _, frame := range expected.deliveries {
 			c.permitted[frame]++
 			if expected.isRequired {
@@ -95,6 +96,9 @@ func (c *checker) checkWindow(probes []probe) {
 			}
 			delete(missing, received)
 			if c.announcements[received] || received.frame == "" || c.ignoresARP && received.frame[12:14] == string(encodeFields(uint16(ethTypeARP))) {
+				continue
+			}
+			if c.permitted[received] == 0 && c.takeReplayedReply(received) {
 				continue
 			}
 			if c.permitted[received] == 0 {
@@ -124,11 +128,35 @@ func (c *checker) checkWindow(probes []probe) {
 	}
 }
 
+// takeReplayedReply reports, once for each packet, whether received was denied during a change and has since become a reply.
+// An agent holds a denied packet until its pending write, and no thread of the switch shows that. If the receiver has
+// opened the connection from its side meanwhile, the rules admit the replayed packet.
+func (c *checker) takeReplayedReply(received delivery) bool {
+	id := decodePacketID([]byte(received.frame))
+	held, exists := c.sent[id]
+	if !exists || len(held.worlds) == 1 || held.isReplayed || held.outcome != outcomeDropped ||
+		c.phase != held.phase && c.phase != strings.Replace(held.phase, "during", "after", 1) ||
+		!slices.ContainsFunc(listPaths(held.worlds, held.vif, held.packet), func(p path) bool { return slices.Contains(p.listDeliveries(), received) }) {
+		return false
+	}
+	for laterID := id + 1; laterID <= c.lastID && laterID > id; laterID++ {
+		if later := c.sent[laterID]; later.phase == held.phase && later.vif == received.vif && later.tuple == held.reverse() && later.outcome != outcomeDropped &&
+			slices.ContainsFunc(listPaths(later.worlds, later.vif, later.packet), func(p path) bool { return p.receiver.vif == held.vif }) {
+			held.isReplayed = true
+			c.sent[id] = held
+			return true
+		}
+	}
+	return false
+}
+
+const outcomeDropped = "must be dropped"
+
 func (c *checker) countPrediction(p packet, expected prediction) (outcome string) {
 	switch {
 	case len(expected.deliveries) == 0:
 		c.droppedCount++
-		return "must be dropped"
+		return outcomeDropped
 	case !expected.isRequired:
 		c.undeterminedCount++
 		return fmt.Sprint("may reach ", expected.deliveries[0].vif)
@@ -163,14 +191,14 @@ func (c *checker) describeInterface(v vif) string {
 	return fmt.Sprintf("%s (iface-id %q: %v)", v, w.bindings[v], w.ports[w.bindings[v]])
 }
 
-// describeHistory lists the packet id and the earlier packets of its connection, in all tenants, without repetitions.
+// describeHistory lists the packet id and the other packets of its connection, in all tenants, without repetitions.
 func (c *checker) describeHistory(id uint16) string {
 	failed, exists := c.sent[id]
 	if !exists {
 		return "no such IP packet was sent"
 	}
 	var lines []string
-	for earlierID := range id + 1 {
+	for earlierID := range max(id, c.lastID) + 1 {
 		earlier := c.sent[earlierID]
 		if earlier.tuple != failed.tuple && earlier.tuple != failed.reverse() {
 			continue
